@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.legate</groupId>
+    <artifactId>legate-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>legate-cli</artifactId>
+  <description>The legate command and the local cluster launcher.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

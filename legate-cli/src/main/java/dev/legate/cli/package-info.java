@@ -1,0 +1,2 @@
+/** The legate command and the local cluster launcher. */
+package dev.legate.cli;

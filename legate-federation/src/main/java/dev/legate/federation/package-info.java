@@ -1,0 +1,2 @@
+/** Streams, forwarding, handoff and flow control between sites. */
+package dev.legate.federation;

@@ -1,0 +1,2 @@
+/** Services and their Git, REST and web adapters. */
+package dev.legate.server;

@@ -1,0 +1,2 @@
+/** RocksDB, the two-tier object store and repacking. */
+package dev.legate.storage;

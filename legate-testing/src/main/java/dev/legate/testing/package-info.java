@@ -1,0 +1,2 @@
+/** Cluster tests, fault injection, the simulator and benchmarks. Not shipped. */
+package dev.legate.testing;
