@@ -1,0 +1,49 @@
+package dev.legate.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code legate} command. Exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+    name = "legate",
+    description = "Git hosting and code review that accepts writes at a nearby replica site.",
+    version = "legate 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class LegateCommand {
+  private LegateCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns a command line whose output and error writers the caller may replace. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new LegateCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(LegateCommand::reportFailure);
+  }
+
+  /** Prints an expected failure as one line. Anything else is a bug and keeps its stack trace. */
+  private static int reportFailure(Exception exception, CommandLine command, ParseResult result)
+      throws Exception {
+    String message =
+        switch (exception) {
+          case CommandException e -> e.getMessage();
+          case UncheckedIOException e -> String.valueOf(e.getCause());
+          case IOException e -> e.toString();
+          default -> throw exception;
+        };
+    command.getErr().println("error: " + message);
+    return result.commandSpec().exitCodeOnExecutionException();
+  }
+}
