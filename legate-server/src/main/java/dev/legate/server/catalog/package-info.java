@@ -1,0 +1,2 @@
+/** Services and GitHub REST routes for users, credentials, organizations, teams and projects. */
+package dev.legate.server.catalog;
