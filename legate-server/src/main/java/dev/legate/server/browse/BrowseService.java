@@ -1,0 +1,257 @@
+package dev.legate.server.browse;
+
+import dev.legate.server.diff.DiffService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.blame.BlameGenerator;
+import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.errors.IncorrectObjectTypeException;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.AbbreviatedObjectId;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.Ref;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevSort;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.revwalk.RevWalkUtils;
+import org.eclipse.jgit.revwalk.filter.RevFilter;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
+import org.eclipse.jgit.treewalk.filter.PathFilter;
+import org.eclipse.jgit.treewalk.filter.TreeFilter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads trees, files and history. Stateless; the caller has authorized access to the repository.
+ */
+public final class BrowseService {
+  /** A larger file can be downloaded but is not displayed. */
+  public static final int MAX_TEXT_BYTES = DiffService.MAX_FILE_BYTES;
+
+  /** The most commits that a {@link Comparison} lists. */
+  public static final int MAX_COMPARE_COMMITS = 250;
+
+  private static final int MIN_ABBREVIATION_LENGTH = 4;
+  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * Resolves a commit ID, {@code HEAD}, a full ref name, a branch, a tag or an unambiguous
+   * abbreviated ID, in that order. Returns empty for anything else.
+   */
+  public Optional<CommitInfo> resolveCommit(Repository repository, String revision)
+      throws IOException {
+    ObjectId id = resolveObjectId(repository, revision);
+    return id == null ? Optional.empty() : findCommit(repository, id);
+  }
+
+  /** Splits a URL suffix such as {@code feature/login/src/Main.java} into a revision and a path. */
+  public Optional<RevisionPath> resolveRevisionPath(Repository repository, String revisionAndPath)
+      throws IOException {
+    String text = revisionAndPath.endsWith("/") ? revisionAndPath : revisionAndPath + "/";
+    for (int end = text.indexOf('/'); end >= 0; end = text.indexOf('/', end + 1)) {
+      String revision = text.substring(0, end);
+      Optional<CommitInfo> commit = resolveCommit(repository, revision);
+      if (commit.isPresent()) {
+        String path = text.substring(Math.min(end + 1, text.length() - 1), text.length() - 1);
+        return Optional.of(new RevisionPath(revision, commit.get(), path));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the commit that {@code id} names, directly or through annotated tags. */
+  public Optional<CommitInfo> findCommit(Repository repository, ObjectId id) throws IOException {
+    try (RevWalk walk = new RevWalk(repository)) {
+      return Optional.of(CommitInfo.from(walk.parseCommit(id)));
+    } catch (MissingObjectException | IncorrectObjectTypeException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the entry at {@code path}; the empty path is the root directory. */
+  public Optional<TreeEntry> findEntry(Repository repository, CommitInfo commit, String path)
+      throws IOException {
+    if (path.isEmpty()) {
+      return Optional.of(new TreeEntry("", FileMode.TREE, commit.treeId()));
+    }
+    if (path.startsWith("/")) {
+      return Optional.empty();
+    }
+    try (TreeWalk walk = TreeWalk.forPath(repository, path, commit.treeId())) {
+      return walk == null
+          ? Optional.empty()
+          : Optional.of(
+              new TreeEntry(walk.getPathString(), walk.getFileMode(0), walk.getObjectId(0)));
+    }
+  }
+
+  /** Lists {@code directory}: subdirectories first, each group in Git's order. */
+  public List<TreeEntry> listDirectory(Repository repository, TreeEntry directory)
+      throws IOException {
+    String prefix = directory.path().isEmpty() ? "" : directory.path() + "/";
+    List<TreeEntry> entries = new ArrayList<>();
+    try (TreeWalk walk = new TreeWalk(repository)) {
+      walk.addTree(directory.id());
+      while (walk.next()) {
+        entries.add(
+            new TreeEntry(prefix + walk.getNameString(), walk.getFileMode(0), walk.getObjectId(0)));
+      }
+    }
+    entries.sort(Comparator.comparing(entry -> entry.kind() != TreeEntry.Kind.DIRECTORY));
+    return entries;
+  }
+
+  /** Reads a blob for display. {@code repository.open(blobId)} streams its exact bytes. */
+  public FileContent readFile(Repository repository, ObjectId blobId) throws IOException {
+    try (ObjectReader reader = repository.newObjectReader()) {
+      long size = reader.getObjectSize(blobId, Constants.OBJ_BLOB);
+      if (size > MAX_TEXT_BYTES) {
+        return new FileContent.TooLarge(size);
+      }
+      byte[] bytes = reader.open(blobId, Constants.OBJ_BLOB).getCachedBytes(MAX_TEXT_BYTES);
+      return DiffService.isBinary(bytes)
+          ? new FileContent.Binary(size)
+          : new FileContent.Text(size, splitLines(new RawText(bytes)));
+    }
+  }
+
+  /**
+   * Lists the ancestors of {@code start} that change {@code path}, or all of them if it is empty.
+   *
+   * @throws HistoryTimeoutException if the search for {@code path} takes more than 20 seconds
+   */
+  public CommitPage listHistory(
+      Repository repository, ObjectId start, String path, int skipCount, int limit)
+      throws IOException {
+    if (path.startsWith("/")) {
+      return new CommitPage(List.of(), false);
+    }
+    try (RevWalk walk = new RevWalk(repository)) {
+      walk.setRetainBody(false);
+      walk.setRewriteParents(false);
+      walk.markStart(walk.parseCommit(start));
+      if (!path.isEmpty()) {
+        walk.setTreeFilter(
+            AndTreeFilter.create(
+                List.of(
+                    new DeadlineFilter(HISTORY_TIMEOUT),
+                    PathFilter.create(path),
+                    TreeFilter.ANY_DIFF)));
+      }
+      List<CommitInfo> commits = new ArrayList<>();
+      int index = 0;
+      for (RevCommit commit = walk.next(); commit != null; commit = walk.next()) {
+        if (commits.size() == limit) {
+          return new CommitPage(commits, true);
+        }
+        if (index++ >= skipCount) {
+          // Parsed again, because history simplification removes parents from the walk's commit.
+          commits.add(findCommit(repository, commit).orElseThrow());
+        }
+      }
+      return new CommitPage(commits, false);
+    }
+  }
+
+  /**
+   * Attributes every line of the text file {@code path}, following renames.
+   *
+   * @throws HistoryTimeoutException if that takes more than 20 seconds
+   */
+  public List<BlameRange> blameFile(Repository repository, ObjectId commitId, String path)
+      throws IOException {
+    DeadlineFilter deadline = new DeadlineFilter(HISTORY_TIMEOUT);
+    List<BlameRange> ranges = new ArrayList<>();
+    try (BlameGenerator generator = new BlameGenerator(repository, path)) {
+      generator.push(null, commitId);
+      while (generator.next()) {
+        deadline.checkDeadline();
+        ranges.add(
+            new BlameRange(
+                generator.getResultStart(),
+                generator.getResultEnd(),
+                CommitInfo.from(generator.getSourceCommit()),
+                generator.getSourcePath()));
+      }
+    }
+    ranges.sort(Comparator.comparingInt(BlameRange::startIndex));
+    return ranges;
+  }
+
+  /** Compares {@code head} with {@code base}, as {@code git log base...head} does. */
+  public Comparison compareCommits(Repository repository, ObjectId base, ObjectId head)
+      throws IOException {
+    try (RevWalk walk = new RevWalk(repository)) {
+      walk.setRetainBody(false);
+      RevCommit baseCommit = walk.parseCommit(base);
+      RevCommit headCommit = walk.parseCommit(head);
+      walk.setRevFilter(RevFilter.MERGE_BASE);
+      walk.markStart(List.of(baseCommit, headCommit));
+      RevCommit mergeBase = walk.next();
+
+      walk.reset();
+      walk.setRevFilter(RevFilter.ALL);
+      int behindCount = RevWalkUtils.count(walk, baseCommit, headCommit);
+      walk.reset();
+      walk.sort(RevSort.TOPO);
+      List<RevCommit> ahead = RevWalkUtils.find(walk, headCommit, baseCommit);
+      List<CommitInfo> commits = new ArrayList<>();
+      for (RevCommit commit : ahead.subList(0, Math.min(ahead.size(), MAX_COMPARE_COMMITS))) {
+        walk.parseBody(commit);
+        commits.add(CommitInfo.from(commit));
+      }
+      return new Comparison(
+          mergeBase == null ? null : mergeBase.copy(),
+          ahead.size(),
+          behindCount,
+          commits.reversed());
+    }
+  }
+
+  private static @Nullable ObjectId resolveObjectId(Repository repository, String revision)
+      throws IOException {
+    if (ObjectId.isId(revision)) {
+      return ObjectId.fromString(revision);
+    }
+    if (!Repository.isValidRefName(Constants.R_HEADS + revision)) {
+      return null;
+    }
+    Ref ref =
+        repository
+            .getRefDatabase()
+            .firstExactRef(
+                revision,
+                Constants.R_HEADS + revision,
+                Constants.R_TAGS + revision,
+                Constants.R_REFS + revision);
+    if (ref != null) {
+      return ref.getObjectId();
+    }
+    if (revision.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(revision)) {
+      return null;
+    }
+    try (ObjectReader reader = repository.newObjectReader()) {
+      Collection<ObjectId> matches = reader.resolve(AbbreviatedObjectId.fromString(revision));
+      return matches.size() == 1 ? matches.iterator().next() : null;
+    }
+  }
+
+  private static List<String> splitLines(RawText text) {
+    List<String> lines = new ArrayList<>(text.size());
+    for (int index = 0; index < text.size(); index++) {
+      String line = text.getString(index);
+      int start = index == 0 && line.startsWith("\uFEFF") ? 1 : 0;
+      lines.add(line.substring(start, line.length() - (line.endsWith("\r") ? 1 : 0)));
+    }
+    return lines;
+  }
+}

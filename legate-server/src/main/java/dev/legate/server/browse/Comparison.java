@@ -1,0 +1,15 @@
+package dev.legate.server.browse;
+
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a head commit relates to a base commit.
+ *
+ * @param mergeBase null if the histories are unrelated
+ * @param commits the newest {@link BrowseService#MAX_COMPARE_COMMITS} commits that only the head
+ *     has, oldest first
+ */
+public record Comparison(
+    @Nullable ObjectId mergeBase, int aheadCount, int behindCount, List<CommitInfo> commits) {}

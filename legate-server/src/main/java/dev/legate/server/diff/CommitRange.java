@@ -1,0 +1,7 @@
+package dev.legate.server.diff;
+
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** The change from {@code base} to {@code head}. A null base is the empty tree. */
+public record CommitRange(@Nullable ObjectId base, ObjectId head) {}

@@ -1,0 +1,23 @@
+package dev.legate.server.diff;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The files that differ between two commits, ordered by path.
+ *
+ * @param truncated whether files past {@link DiffService#MAX_FILE_COUNT} were omitted
+ */
+public record TreeDiff(List<FileDiff> files, boolean truncated) {
+  public int additions() {
+    return files.stream().mapToInt(FileDiff::additions).sum();
+  }
+
+  public int deletions() {
+    return files.stream().mapToInt(FileDiff::deletions).sum();
+  }
+
+  public Optional<FileDiff> findFile(String path) {
+    return files.stream().filter(file -> file.path().equals(path)).findFirst();
+  }
+}
