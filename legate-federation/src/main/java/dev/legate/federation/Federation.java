@@ -1,0 +1,74 @@
+package dev.legate.federation;
+
+import com.google.protobuf.Message;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import java.util.List;
+
+/**
+ * One node's access to the installation: the only way for services to write replicated state.
+ *
+ * <p>Every method blocks for a bounded time. {@code RefusedException} means that the operation had
+ * no effect; {@code OutcomeUnknownException} means that it may have had one, or may have one later.
+ */
+public interface Federation {
+  String site();
+
+  String primary();
+
+  default boolean isPrimary() {
+    return site().equals(primary());
+  }
+
+  /** Returns the sites that are not retired, in the order of joining. */
+  List<String> sites();
+
+  /** Returns the links of this site: to each replica at the primary, to the primary elsewhere. */
+  List<PeerState> peers();
+
+  /** Returns the state of the link through which this site reaches {@code site}. */
+  PeerState getLinkTo(String site);
+
+  default boolean isConnected(String site) {
+    return site.equals(site()) || getLinkTo(site).connected();
+  }
+
+  /** Collects the outboxes of all shards of this site. Never crosses the link. */
+  SiteStatus status();
+
+  /**
+   * Runs {@code command} at the site that owns what it writes.
+   *
+   * <p>Sets the time, the catalog version, the incarnation and, if absent, a request ID. A command
+   * with objects must be executed on a node that holds the project, with its quarantine still open.
+   *
+   * @return the accepted result, whose record this site has applied, or a refusal. The command was
+   *     forwarded if the result's site is not {@link #site()}. A SITE_DISCONNECTED refusal has
+   *     {@code owner} and {@code subject} set.
+   */
+  CommandResult execute(Command command);
+
+  /** Makes {@code site} the owner of {@code scope}, and returns when this site has applied that. */
+  void moveLease(long projectId, String scope, String site);
+
+  /** Makes a project of the catalog writable, and returns when it is at this site. Idempotent. */
+  void initializeProject(long projectId);
+
+  /** Moves the personal scopes of a user with write access to this site. Does not block. */
+  void noteUserActivity(long projectId, String login);
+
+  /**
+   * Runs the handler of {@code method} on a node of {@code site} that holds the project.
+   *
+   * <p>The handler starts after {@code site} has applied all that this site had applied of the
+   * project. The call returns, or throws the handler's {@code RefusedException}, after this site
+   * has applied all that {@code site} had applied when the handler ended. {@code site} may be this
+   * site. A call whose reply is lost is repeated, so the handler must be idempotent.
+   */
+  <Q extends Message, R extends Message> R call(
+      String site, long projectId, SiteMethod<Q, R> method, Q request);
+
+  /** Sets the handler of {@code method}. Every node registers the same methods before it starts. */
+  <Q extends Message, R extends Message> void register(
+      SiteMethod<Q, R> method, SiteMethod.Handler<Q, R> handler);
+}

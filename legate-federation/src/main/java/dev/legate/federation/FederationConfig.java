@@ -1,0 +1,111 @@
+package dev.legate.federation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import dev.legate.core.proto.HandoffPolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The sites of the installation, and the policies between them.
+ *
+ * @param sites the founding sites, the primary first; empty for a single site. A site that joins
+ *     later lists the primary and itself.
+ * @param addresses for each peer site, the {@code host:port} at which this node reaches each of its
+ *     nodes, by node name. No other address of a peer is ever dialed.
+ * @param linkTimeout silence after which a peer counts as disconnected
+ * @param progressTimeout time without progress after which a request across the link ends
+ * @param acknowledgementInterval how long acknowledgements are collected into one Raft entry
+ * @param bulkConnections connections to each peer node for packs and backlog
+ * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
+ * @param throttleBacklog false drains a backlog without credits, at the expense of live writes; for
+ *     comparison only (journal/backlog-drain.md)
+ * @param fixedNumberBlock a positive value replaces adaptive reservations with blocks of this size;
+ *     for comparison only (journal/number-reservations.md)
+ */
+public record FederationConfig(
+    List<String> sites,
+    Map<String, Map<String, String>> addresses,
+    Duration heartbeatInterval,
+    Duration linkTimeout,
+    Duration progressTimeout,
+    Duration acknowledgementInterval,
+    int bulkConnections,
+    long outboxLimitBytes,
+    boolean throttleBacklog,
+    int fixedNumberBlock,
+    Leases leases) {
+
+  /**
+   * When leases move without an administrator.
+   *
+   * @param handoff NEVER and ALWAYS are for comparison only (journal/shared-branches.md)
+   * @param idleTime a forwarded push takes the lease of a branch that was not written for this long
+   * @param minimumTenure how long a site keeps a branch that both sites write
+   * @param maxUnacknowledgedHandoffs bounds the scopes that a cut can leave without a writer
+   * @param adaptiveCreationScopes whether a prefix moves to the site that creates branches under it
+   */
+  public record Leases(
+      HandoffPolicy.Mode handoff,
+      Duration idleTime,
+      Duration minimumTenure,
+      int maxUnacknowledgedHandoffs,
+      boolean adaptiveCreationScopes) {
+    public Leases {
+      checkArgument(
+          maxUnacknowledgedHandoffs > 0,
+          "maxUnacknowledgedHandoffs must be positive, but is %s",
+          maxUnacknowledgedHandoffs);
+    }
+  }
+
+  public FederationConfig {
+    sites = List.copyOf(sites);
+    addresses = Map.copyOf(addresses);
+    checkArgument(
+        sites.stream().distinct().count() == sites.size(), "sites has a duplicate: %s", sites);
+    addresses.forEach(
+        (site, nodes) -> nodes.forEach((node, address) -> checkAddress(site, node, address)));
+    checkArgument(
+        heartbeatInterval.isPositive() && linkTimeout.compareTo(heartbeatInterval) > 0,
+        "heartbeatInterval=%s must be positive and below linkTimeout=%s",
+        heartbeatInterval,
+        linkTimeout);
+    checkArgument(
+        progressTimeout.isPositive() && acknowledgementInterval.isPositive(),
+        "progressTimeout=%s and acknowledgementInterval=%s must be positive",
+        progressTimeout,
+        acknowledgementInterval);
+    checkArgument(
+        bulkConnections > 0, "bulkConnections must be positive, but is %s", bulkConnections);
+    checkArgument(
+        outboxLimitBytes > 0, "outboxLimitBytes must be positive, but is %s", outboxLimitBytes);
+  }
+
+  public static FederationConfig defaults() {
+    return new FederationConfig(
+        List.of(),
+        Map.of(),
+        Duration.ofMillis(500),
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(20),
+        Duration.ofMillis(250),
+        4,
+        100L << 30,
+        true,
+        0,
+        new Leases(
+            HandoffPolicy.Mode.ADAPTIVE, Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
+  }
+
+  private static void checkAddress(String site, String node, String address) {
+    checkArgument(
+        HostAndPort.fromString(address).hasPort(),
+        "addresses.%s.%s must be host:port, but is \"%s\"",
+        site,
+        node,
+        address);
+  }
+}

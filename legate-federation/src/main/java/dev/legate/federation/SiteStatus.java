@@ -1,0 +1,48 @@
+package dev.legate.federation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Replication status of a whole site.
+ *
+ * @param stoppedStreams projects that no longer replicate and need an operator
+ * @param recovering the site was restored from a backup and does not write yet
+ */
+public record SiteStatus(
+    String site,
+    boolean primary,
+    boolean recovering,
+    List<Peer> peers,
+    List<StoppedStream> stoppedStreams) {
+
+  /**
+   * What this site has yet to deliver to one peer, and how fast it does.
+   *
+   * @param lag the age of the oldest pending record
+   */
+  public record Peer(
+      PeerState link,
+      long pendingRecords,
+      long pendingBytes,
+      long pendingProjects,
+      double recordsPerSecond,
+      double bytesPerSecond,
+      Duration lag) {
+
+    /** Returns the time to drain at the current rates, or empty if nothing is being delivered. */
+    public Optional<Duration> estimateTimeRemaining() {
+      if (pendingRecords == 0) {
+        return Optional.of(Duration.ZERO);
+      }
+      if (!link.connected() || bytesPerSecond < 1) {
+        return Optional.empty();
+      }
+      return Optional.of(Duration.ofSeconds((long) Math.ceil(pendingBytes / bytesPerSecond)));
+    }
+  }
+
+  /** A project whose stream stopped, with the violated invariant. */
+  public record StoppedStream(long projectId, String reason) {}
+}
