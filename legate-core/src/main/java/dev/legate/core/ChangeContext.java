@@ -1,0 +1,111 @@
+package dev.legate.core;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.Refs;
+import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.site.Membership;
+import java.util.function.Consumer;
+
+/**
+ * What applying a change may read and write. The origin and every receiver apply a change with the
+ * same code, so shared tables must depend only on the record, never on the local site.
+ */
+public final class ChangeContext {
+  private final MutableTables tables;
+  private final ProjectView view;
+  private final ProjectRecordOrBuilder record;
+
+  public ChangeContext(MutableTables tables, String site, ProjectRecordOrBuilder record) {
+    this.tables = tables;
+    this.view = new ProjectView(tables, site);
+    this.record = record;
+  }
+
+  public MutableTables tables() {
+    return tables;
+  }
+
+  public ProjectView view() {
+    return view;
+  }
+
+  /** Returns the record's header. At the origin its changes and result are still incomplete. */
+  public ProjectRecordOrBuilder record() {
+    return record;
+  }
+
+  /**
+   * Applies one change of the record.
+   *
+   * @throws InvariantViolationException if the record's origin could not have written the change
+   */
+  public void apply(Change change) {
+    switch (change.getKindCase()) {
+      case REF -> Refs.apply(this, change.getRef());
+      case LEASE -> Leases.apply(this, change.getLease());
+      case LEASE_RECALLED -> checkFromPrimary("a recall");
+      case PIN -> Leases.applyPin(this, change.getPin());
+      case SITE -> Membership.apply(this, change.getSite());
+      case NUMBERS -> ReviewNumbers.apply(this, change.getNumbers());
+      case PROTECTION -> Protection.apply(this, change.getProtection());
+      case REVIEW -> ReviewStateMachine.apply(this, change.getReview());
+      case CATALOG -> {
+        checkFromPrimary("a catalog change");
+        CatalogStateMachine.apply(this, change.getCatalog());
+      }
+      case LFS_OBJECT ->
+          tables.put(
+              ProjectView.LFS_OBJECTS,
+              Key.of(change.getLfsObject().getSha256()),
+              change.getLfsObject());
+      case KIND_NOT_SET ->
+          throw new InvariantViolationException(
+              "the record has a change of an unknown kind; upgrade this site");
+    }
+  }
+
+  public void updateState(Consumer<ProjectState.Builder> update) {
+    ProjectState.Builder state = view.state().toBuilder();
+    update.accept(state);
+    tables.put(ProjectView.STATE, Key.EMPTY, state.build());
+  }
+
+  public void updateSite(String name, Consumer<SiteState.Builder> update) {
+    updateState(state ->
+        update.accept(
+            state.getSitesBuilderList().stream()
+                .filter(member -> member.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new InvariantViolationException("unknown site " + name))));
+  }
+
+  /** Checks that the record's origin owns {@code name}, a ref name or a scope. */
+  public void checkFromOwner(String name) {
+    String owner = view.leases().getOwner(name);
+    checkInvariant(
+        owner.equals(record.getOrigin()),
+        "%s wrote %s, which %s owns",
+        record.getOrigin(),
+        name,
+        owner);
+  }
+
+  public void checkFromPrimary(String description) {
+    checkInvariant(
+        view.state().getPrimary().equals(record.getOrigin()),
+        "%s came from %s, which is not the primary",
+        description,
+        record.getOrigin());
+  }
+}

@@ -1,0 +1,155 @@
+package dev.legate.core;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import java.util.List;
+
+/**
+ * Builds the record of one command. A handler reads the state and emits changes; it throws {@link
+ * RefusedException} to discard all of them.
+ */
+public final class CommandContext {
+  /** The version of the stored and wire formats that this release writes. */
+  public static final int FORMAT_VERSION = 1;
+
+  private final Command command;
+  private final int shardId;
+  private final ProjectRecord.Builder record;
+  private final CommandResult.Builder result;
+  private final ChangeContext changes;
+
+  CommandContext(MutableTables tables, String site, int shardId, Command command) {
+    LogState log = new LogView(tables).state();
+    StreamHead head = VersionVectors.getHead(log.getApplied(), site);
+    this.command = command;
+    this.shardId = shardId;
+    this.result = CommandResult.newBuilder().setSite(site);
+    this.record =
+        ProjectRecord.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setProjectId(command.getProjectId())
+            .setOrigin(site)
+            .setSequence(head.getSequence() + 1)
+            .setPreviousHash(head.getHash())
+            .putAllDependencies(VersionVectors.getOtherSequences(log.getApplied(), site))
+            .setCatalogVersion(command.getCatalogVersion())
+            .setRequestId(command.getRequestId())
+            .setActor(command.getActor())
+            .setWriterSite(command.hasForwarding() ? command.getForwarding().getSite() : site)
+            .setTimeMillis(command.getTimeMillis())
+            .setLogicalTime(Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000));
+    this.changes = new ChangeContext(tables, site, record);
+  }
+
+  /** Returns the project's state, including the changes emitted so far. */
+  public ProjectView view() {
+    return changes.view();
+  }
+
+  public Command command() {
+    return command;
+  }
+
+  public Actor actor() {
+    return command.getActor();
+  }
+
+  /** Returns the evaluating site. */
+  public String site() {
+    return record.getOrigin();
+  }
+
+  /** Returns the site where the user made the request. */
+  public String writerSite() {
+    return record.getWriterSite();
+  }
+
+  /** Returns the sequence number that the record will have. */
+  public long sequence() {
+    return record.getSequence();
+  }
+
+  public long timeMillis() {
+    return record.getTimeMillis();
+  }
+
+  public long logicalTime() {
+    return record.getLogicalTime();
+  }
+
+  public CommandResult.Builder result() {
+    return result;
+  }
+
+  /** Adds {@code change} to the record and applies it at once. */
+  public void emit(Change change) {
+    changes.apply(change);
+    record.addChanges(change);
+  }
+
+  public void emit(Change.Builder change) {
+    emit(change.build());
+  }
+
+  /** Returns an ID below 2^53 that is unique across the installation. */
+  public long allocateId() {
+    return UniqueIds.allocate(changes.tables(), requireSite(site()), shardId);
+  }
+
+  /** Consumes the site's next review number as part of this record. */
+  public int allocateReviewNumber() {
+    return ReviewNumbers.consumeNext(this);
+  }
+
+  /** Refuses with {@code NOT_OWNER} unless this site owns {@code name}, a ref name or a scope. */
+  public void requireOwner(String name) {
+    String owner = view().leases().getOwner(name);
+    if (!owner.equals(site())) {
+      throw RefusedException.forOtherOwner(name, owner);
+    }
+  }
+
+  /** Refuses with {@code NOT_OWNER} unless this site is the primary. */
+  public void requirePrimary(String subject) {
+    if (!view().isPrimary()) {
+      throw RefusedException.forOtherOwner(subject, view().state().getPrimary());
+    }
+  }
+
+  /** Returns the state of a site that has joined the project and is not retired. */
+  @CanIgnoreReturnValue
+  public SiteState requireSite(String name) {
+    return view()
+        .findSite(name)
+        .filter(member -> !member.getRetired())
+        .orElseThrow(() ->
+            new RefusedException(Code.NOT_FOUND, "site %s is unknown or retired".formatted(name)));
+  }
+
+  /** Appends the record to the log, unless the command changed nothing. */
+  Outcome commit() {
+    if (record.getChangesCount() == 0) {
+      return new Outcome(result.build(), List.of(), false);
+    }
+    ProjectRecord finished = record.setResult(result.setSequence(record.getSequence())).build();
+    LoggedRecord logged =
+        new LogWriter(changes.tables(), site())
+            .append(finished, finished.toByteString(), command.getObjects(), site());
+    return new Outcome(finished.getResult(), List.of(logged), command.hasObjects());
+  }
+}

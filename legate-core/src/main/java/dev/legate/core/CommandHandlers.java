@@ -1,0 +1,95 @@
+package dev.legate.core;
+
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LfsObject;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.PushHandler;
+import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.site.Membership;
+import dev.legate.core.site.Retirement;
+
+/** Dispatches the commands that write a record in the local site's stream. */
+final class CommandHandlers {
+  private CommandHandlers() {}
+
+  static void handle(CommandContext context) {
+    Command command = context.command();
+    if (command.hasJoinSites()) {
+      Membership.createIfMissing(context, command.getJoinSites());
+    }
+    requireWritable(context.view());
+    Membership.adoptIncarnation(context);
+    switch (command.getKindCase()) {
+      case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
+      case REVIEW -> ReviewStateMachine.handle(requireOpen(context), command.getReview());
+      case CATALOG -> {
+        context.requirePrimary("the catalog");
+        CatalogStateMachine.handle(context, command.getCatalog());
+      }
+      case PROTECT -> Protection.protect(requireOpen(context), command.getProtect());
+      case UNPROTECT_PATTERN ->
+          Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
+      case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));
+      case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
+      case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
+      case GRANT_LEASE ->
+          Leases.grant(
+              context, command.getGrantLease().getScope(), command.getGrantLease().getSite());
+      case RECALL_SCOPE -> Leases.recall(context, command.getRecallScope());
+      case RELEASE_SCOPE -> Leases.release(context, command.getReleaseScope());
+      case PIN_LEASE -> Leases.pin(context, command.getPinLease());
+      case RESERVE_NUMBERS ->
+          ReviewNumbers.reserve(
+              context,
+              command.getReserveNumbers().getSite(),
+              command.getReserveNumbers().getCount());
+      case SKIP_NUMBERS_THROUGH ->
+          ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
+      case RETIRE_SITE -> Retirement.retire(context, command.getRetireSite());
+      // A close request that arrived while the site was recovering is still unanswered.
+      case ADOPT_INCARNATION -> Membership.confirmClosed(context);
+      default ->
+          throw new RefusedException(
+              Code.INVALID, "unsupported command kind " + command.getKindCase());
+    }
+  }
+
+  private static void requireWritable(ProjectView view) {
+    if (!view.exists()) {
+      throw new RefusedException(
+          Code.PROJECT_UNKNOWN, "the project has not reached %s yet".formatted(view.site()));
+    }
+    LogState log = view.log().state();
+    if (log.getRolledBack()) {
+      throw new RefusedException(
+          Code.STREAM_FAULT,
+          "the project is stopped at %s: %s".formatted(view.site(), log.getStreamFault()));
+    }
+  }
+
+  private static CommandContext requireOpen(CommandContext context) {
+    if (context.requireSite(context.view().state().getPrimary()).getClosed()) {
+      throw new RefusedException(Code.PROJECT_CLOSED, "the project is archived and read-only");
+    }
+    return context;
+  }
+
+  private static void addLfsObjects(CommandContext context) {
+    for (StoredFile file : context.command().getObjects().getFilesList()) {
+      if (file.getKind() == StoredFile.Kind.LFS
+          && context.view().findLfsObject(file.getSha256()).isEmpty()) {
+        context.emit(
+            Change.newBuilder()
+                .setLfsObject(
+                    LfsObject.newBuilder().setSha256(file.getSha256()).setSize(file.getSize())));
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.legate.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.LogRetention;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.core.stream.RecordReceiver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The deterministic state machine of one shard: the same commands in the same order give the same
+ * mutations and results on every node.
+ */
+public final class ShardStateMachine {
+  private final String site;
+  private final int shardId;
+
+  public ShardStateMachine(String site, int shardId) {
+    checkArgument(
+        shardId >= 0 && shardId < UniqueIds.MAX_SHARD_COUNT, "shardId=%s is out of range", shardId);
+    this.site = site;
+    this.shardId = shardId;
+  }
+
+  /** Evaluates {@code command} and adds all of its mutations to {@code buffer}, or none. */
+  public Outcome apply(WriteBuffer buffer, Command command) {
+    WriteBuffer transaction = new WriteBuffer(buffer);
+    try {
+      Outcome outcome = evaluate(transaction, command);
+      transaction.writeTo(buffer);
+      return outcome;
+    } catch (RefusedException e) {
+      return refuse(e);
+    } catch (InvariantViolationException
+        | IllegalArgumentException
+        | IllegalStateException
+        | IndexOutOfBoundsException
+        | NoSuchElementException
+        | NullPointerException
+        | ArithmeticException e) {
+      // These recur on every node and every replay. Propagating one would stop the whole shard.
+      if (command.hasApplyRecord()) {
+        return stopStream(buffer, command, String.valueOf(e.getMessage()), false);
+      }
+      return refuse(new RefusedException(Code.INVALID, "internal error: " + e));
+    }
+  }
+
+  private Outcome evaluate(WriteBuffer buffer, Command command) {
+    MutableTables tables = new MutableTables(buffer, command.getProjectId());
+    LogWriter log = new LogWriter(tables, site);
+    switch (command.getKindCase()) {
+      case APPLY_RECORD -> {
+        return receiveRecord(tables, command);
+      }
+      case ACKNOWLEDGE -> {
+        Optional<Divergence> divergence =
+            Divergence.find(new ProjectView(tables, site), command.getAcknowledge());
+        if (divergence.isPresent()) {
+          return stopStream(
+              buffer,
+              command,
+              divergence.get().description(),
+              divergence.get().origin().equals(site));
+        }
+        log.acknowledge(command.getAcknowledge());
+      }
+      case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
+      case PRUNE_OBJECTS ->
+          log.advancePruneEpoch(command.getPruneObjects().getExpectedLogPosition());
+      case LOCAL_WRITE -> LocalView.write(tables, command.getLocalWrite());
+      case INSTALL_SNAPSHOT ->
+          ProjectSnapshots.install(
+              buffer, site, command.getProjectId(), command.getInstallSnapshot());
+      case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
+      default -> {
+        return writeRecord(tables, command);
+      }
+    }
+    return accept(
+        List.of(),
+        command.hasPruneObjects() || (command.hasInstallSnapshot() && command.hasObjects()));
+  }
+
+  private Outcome writeRecord(MutableTables tables, Command command) {
+    LogView log = new LogView(tables);
+    Optional<CommandResult> earlierResult = log.findResult(command.getRequestId());
+    if (earlierResult.isPresent()) {
+      return new Outcome(earlierResult.get(), List.of(), false);
+    }
+    requireCurrentPruneEpoch(log, command.getObjects());
+    return runHandler(tables, command, CommandHandlers::handle);
+  }
+
+  private Outcome receiveRecord(MutableTables tables, Command command) {
+    RecordReceiver receiver = new RecordReceiver(tables, site, command.getApplyRecord());
+    if (receiver.isDuplicate()) {
+      return accept(List.of(), false);
+    }
+    receiver.requireApplicable();
+    requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
+    ProjectRecord record = receiver.record();
+    Command.Builder response =
+        Command.newBuilder()
+            .setProjectId(command.getProjectId())
+            .setTimeMillis(Math.max(command.getTimeMillis(), record.getTimeMillis()));
+    if (receiver.isFromRetiredSite()) {
+      return runHandler(
+          tables,
+          response.setActor(record.getActor()).setObjects(command.getObjects()).build(),
+          context -> Retirement.rescue(context, record));
+    }
+    List<LoggedRecord> records = new ArrayList<>();
+    records.add(receiver.apply(command.getObjects()));
+    if (receiver.needsResponse()) {
+      records.addAll(runHandler(tables, response.build(), receiver::respond).records());
+    }
+    return accept(records, command.hasObjects());
+  }
+
+  private Outcome runHandler(
+      MutableTables tables, Command command, Consumer<CommandContext> handler) {
+    CommandContext context = new CommandContext(tables, site, shardId, command);
+    handler.accept(context);
+    return context.commit();
+  }
+
+  private static void requireCurrentPruneEpoch(LogView log, ObjectPayload payload) {
+    boolean hasGitObjects =
+        payload.getObjectsCount() > 0
+            || payload.getRequiredIdsCount() > 0
+            || payload.getFilesList().stream()
+                .anyMatch(file -> file.getKind() != StoredFile.Kind.LFS);
+    if (hasGitObjects && payload.getPruneEpoch() != log.state().getPruneEpoch()) {
+      throw new RefusedException(
+          Code.PRUNE_EPOCH_CHANGED,
+          "unreachable objects were pruned during the request; try again");
+    }
+  }
+
+  private Outcome stopStream(
+      WriteBuffer buffer, Command command, String reason, boolean rolledBack) {
+    new LogWriter(new MutableTables(buffer, command.getProjectId()), site)
+        .setStreamFault(reason, rolledBack);
+    return refuse(new RefusedException(Code.STREAM_FAULT, reason));
+  }
+
+  private Outcome accept(List<LoggedRecord> records, boolean storesObjects) {
+    return new Outcome(CommandResult.newBuilder().setSite(site).build(), records, storesObjects);
+  }
+
+  private Outcome refuse(RefusedException refused) {
+    return new Outcome(
+        CommandResult.newBuilder().setSite(site).setRefusal(refused.getRefusal()).build(),
+        List.of(),
+        false);
+  }
+}

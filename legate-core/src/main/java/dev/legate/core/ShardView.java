@@ -1,0 +1,61 @@
+package dev.legate.core;
+
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.TrimLog;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Indexes of a shard's projects that need attention, so that nothing scans all projects. */
+public final class ShardView {
+  /** The pseudo project that holds shard-wide tables. */
+  public static final long SHARD_TABLES_ID = Long.MAX_VALUE;
+
+  /** Keyed by (peer, project ID). */
+  public static final Table<Long> PENDING_PROJECTS = Table.ofLongs(0x90);
+
+  public static final Table<Long> STOPPED_PROJECTS = Table.ofLongs(0x91);
+
+  /** Keyed by (time of the oldest retained payload, project ID). */
+  public static final Table<Long> OLDEST_PAYLOADS = Table.ofLongs(0x92);
+
+  /** Keyed by (time of the oldest retained record, project ID). */
+  public static final Table<Long> OLDEST_RECORDS = Table.ofLongs(0x93);
+
+  private final Tables tables;
+
+  public ShardView(KeyValueReader reader) {
+    this.tables = new Tables(reader, SHARD_TABLES_ID);
+  }
+
+  /** Returns the IDs of projects with records that {@code peer} has not acknowledged. */
+  public List<Long> listPendingProjects(String peer) {
+    return tables.list(PENDING_PROJECTS, Key.of(peer));
+  }
+
+  /** Returns the IDs of projects with a stream fault. */
+  public List<Long> listStoppedProjects() {
+    return tables.list(STOPPED_PROJECTS, Key.EMPTY);
+  }
+
+  /**
+   * Returns the IDs of projects whose log holds something older than the cutoffs in {@code trim}.
+   */
+  public List<Long> listTrimmableProjects(TrimLog trim) {
+    return Stream.concat(
+            listOlderThan(OLDEST_PAYLOADS, trim.getPayloadsBeforeMillis()).stream(),
+            listOlderThan(OLDEST_RECORDS, trim.getRecordsBeforeMillis()).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<Long> listOlderThan(Table<Long> index, long timeMillis) {
+    return timeMillis <= 0
+        ? List.of()
+        : tables.listRange(
+            index, Key.EMPTY, Key.of(timeMillis - 1), ScanOrder.ASCENDING, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.legate.core.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+
+/** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
+public final class Key {
+  public static final Key EMPTY = new Key(new byte[0]);
+
+  private static final byte[] TERMINATOR = {0};
+
+  private final byte[] encoded;
+
+  private Key(byte[] encoded) {
+    this.encoded = encoded;
+  }
+
+  public static Key of(String text) {
+    return EMPTY.add(text);
+  }
+
+  public static Key of(long number) {
+    return new Key(Longs.toByteArray(number));
+  }
+
+  /** Returns a scan prefix that matches every key whose first string starts with {@code text}. */
+  public static Key ofPrefix(String text) {
+    return EMPTY.addPrefix(text);
+  }
+
+  public Key add(String text) {
+    return new Key(Bytes.concat(encoded, encodeText(text), TERMINATOR));
+  }
+
+  public Key add(long number) {
+    return new Key(Bytes.concat(encoded, Longs.toByteArray(number)));
+  }
+
+  /** Appends an unterminated string, for scans. */
+  public Key addPrefix(String text) {
+    return new Key(Bytes.concat(encoded, encodeText(text)));
+  }
+
+  byte[] getEncoded() {
+    return encoded;
+  }
+
+  private static byte[] encodeText(String text) {
+    if (text.indexOf('\0') >= 0) {
+      throw new RefusedException(Code.INVALID, "a name must not contain the NUL character");
+    }
+    return text.getBytes(UTF_8);
+  }
+}

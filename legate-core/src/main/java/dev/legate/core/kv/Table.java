@@ -1,0 +1,87 @@
+package dev.legate.core.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+
+/**
+ * A typed key range that exists once in each project. The ID is part of the stored format.
+ *
+ * <table>
+ *   <caption>Table IDs</caption>
+ *   <tr><td>0x01-0x1f, 0x7f<td>refs, leases and project state
+ *   <tr><td>0x20-0x3f<td>reviews
+ *   <tr><td>0x40-0x5f<td>catalog
+ *   <tr><td>0x80-0x9f<td>site-local: the log and shard indexes
+ *   <tr><td>0xa0-0xbf<td>site-local: reviews and catalog
+ * </table>
+ *
+ * <p>Tables below {@link #FIRST_LOCAL_ID} are shared: sites that have applied the same records hold
+ * the same bytes in them.
+ */
+public final class Table<V> {
+  public static final int FIRST_LOCAL_ID = 0x80;
+
+  private final int id;
+  private final Function<V, byte[]> encoder;
+  private final Function<byte[], V> decoder;
+
+  private Table(int id, Function<V, byte[]> encoder, Function<byte[], V> decoder) {
+    this.id = id;
+    this.encoder = encoder;
+    this.decoder = decoder;
+  }
+
+  public static <V extends MessageLite> Table<V> ofMessages(int id, Parser<V> parser) {
+    return new Table<>(
+        id,
+        MessageLite::toByteArray,
+        bytes -> {
+          try {
+            return parser.parseFrom(bytes);
+          } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("Corrupt value: tableId=" + id, e);
+          }
+        });
+  }
+
+  public static Table<Long> ofLongs(int id) {
+    return new Table<>(id, Longs::toByteArray, Longs::fromByteArray);
+  }
+
+  public static Table<String> ofStrings(int id) {
+    return new Table<>(id, text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+  }
+
+  /** Returns the smallest shard key of table {@code tableId} in a project. */
+  public static byte[] encodeBound(long projectId, int tableId) {
+    return encodeKey(projectId, tableId, Key.EMPTY);
+  }
+
+  private static byte[] encodeKey(long projectId, int tableId, Key key) {
+    byte[] suffix = key.getEncoded();
+    return ByteBuffer.allocate(Long.BYTES + 1 + suffix.length)
+        .putLong(projectId)
+        .put((byte) tableId)
+        .put(suffix)
+        .array();
+  }
+
+  byte[] encodeKey(long projectId, Key key) {
+    return encodeKey(projectId, id, key);
+  }
+
+  byte[] encodeValue(V value) {
+    return encoder.apply(value);
+  }
+
+  V decodeValue(byte[] bytes) {
+    return decoder.apply(bytes);
+  }
+}

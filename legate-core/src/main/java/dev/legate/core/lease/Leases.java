@@ -1,0 +1,169 @@
+package dev.legate.core.lease;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.BranchPattern;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Grants, recalls and releases. Only a scope's owner sets its row, and each step sets exactly one
+ * row, so steps that different sites take concurrently commute.
+ */
+public final class Leases {
+  private Leases() {}
+
+  /** Gives a scope that the primary owns to {@code site}. */
+  public static void grant(CommandContext context, String scope, String site) {
+    context.requirePrimary("the lease table");
+    requireValidScope(context.view(), scope);
+    context.requireSite(site);
+    Lease current = context.view().leases().findLongestMatch(scope);
+    if (!current.getSite().equals(context.site())) {
+      if (current.getSite().equals(site)) {
+        return;
+      }
+      throw RefusedException.forRequiredLeases(
+          List.of(scope), "%s must first be recalled from %s".formatted(scope, current.getSite()));
+    }
+    if (site.equals(context.site())) {
+      if (current.getScope().equals(scope)) {
+        return;
+      }
+    } else {
+      Optional<BranchPattern> blocking = Protection.findPatternBlockingGrant(context.view(), scope);
+      if (blocking.isPresent()) {
+        throw new RefusedException(
+            Code.FORBIDDEN,
+            "%s stays at the primary because the pattern %s protects names in it"
+                .formatted(scope, blocking.get().pattern()));
+      }
+    }
+    setRow(context, scope, site);
+  }
+
+  /** Asks the replica that owns {@code scope} to release it. */
+  public static void recall(CommandContext context, String scope) {
+    context.requirePrimary("the lease table");
+    requireValidScope(context.view(), scope);
+    String owner = context.view().leases().getOwner(scope);
+    if (!owner.equals(context.site())) {
+      context.emit(
+          Change.newBuilder().setLeaseRecalled(Lease.newBuilder().setScope(scope).setSite(owner)));
+    }
+  }
+
+  /** Returns {@code scope} to the primary, if this site is a replica and owns it. */
+  public static void release(CommandContext context, String scope) {
+    ProjectView view = context.view();
+    requireValidScope(view, scope);
+    if (!view.isPrimary() && view.leases().getOwner(scope).equals(context.site())) {
+      setRow(context, scope, view.state().getPrimary());
+    }
+  }
+
+  public static void pin(CommandContext context, LeasePin pin) {
+    context.requirePrimary("the lease table");
+    requireValidScope(context.view(), pin.getScope());
+    if (!pin.getSite().isEmpty()) {
+      context.requireSite(pin.getSite());
+    }
+    String pinnedSite =
+        context
+            .view()
+            .tables()
+            .find(LeaseView.PINS, Key.of(pin.getScope()))
+            .map(LeasePin::getSite)
+            .orElse("");
+    if (!pinnedSite.equals(pin.getSite())) {
+      context.emit(Change.newBuilder().setPin(pin));
+    }
+  }
+
+  /** Sets the row of a scope that this site owns, or the first row of a review. */
+  public static void setRow(CommandContext context, String scope, String site) {
+    setRow(context, scope, site, 0);
+  }
+
+  static void setRow(CommandContext context, String scope, String site, int handoffCount) {
+    context.emit(
+        Change.newBuilder()
+            .setLease(
+                Lease.newBuilder()
+                    .setScope(scope)
+                    .setSite(site)
+                    .setEpoch(context.view().leases().findLongestMatch(scope).getEpoch() + 1)
+                    .setSinceMillis(context.timeMillis())
+                    .setHandoffCount(handoffCount)));
+  }
+
+  public static void apply(ChangeContext context, Lease row) {
+    ProjectView view = context.view();
+    String origin = context.record().getOrigin();
+    String primary = view.state().getPrimary();
+    Lease current = view.leases().findLongestMatch(row.getScope());
+    // A review's number is unique, so only the site that creates or detaches it sets its first row.
+    boolean firstReviewRow = Scopes.isReview(row.getScope()) && current.getScope().isEmpty();
+    boolean revoked =
+        origin.equals(primary)
+            && view.findSite(current.getSite()).filter(SiteState::getRetired).isPresent();
+    checkInvariant(
+        current.getSite().equals(origin) || firstReviewRow || revoked,
+        "%s set the lease of %s, which %s owns",
+        origin,
+        row.getScope(),
+        current.getSite());
+    checkInvariant(
+        row.getEpoch() == current.getEpoch() + 1,
+        "epoch %d of %s does not follow epoch %d",
+        row.getEpoch(),
+        row.getScope(),
+        current.getEpoch());
+    checkInvariant(
+        origin.equals(primary) || row.getSite().equals(origin) || row.getSite().equals(primary),
+        "replica %s granted %s to %s",
+        origin,
+        row.getScope(),
+        row.getSite());
+    context.tables().put(LeaseView.ROWS, Key.of(row.getScope()), row);
+  }
+
+  public static void applyPin(ChangeContext context, LeasePin pin) {
+    context.checkFromPrimary("a lease pin");
+    if (pin.getSite().isEmpty()) {
+      context.tables().delete(LeaseView.PINS, Key.of(pin.getScope()));
+    } else {
+      context.tables().put(LeaseView.PINS, Key.of(pin.getScope()), pin);
+    }
+  }
+
+  private static void requireValidScope(ProjectView view, String scope) {
+    if (Scopes.isReview(scope)) {
+      if (view.leases().findRow(scope).isEmpty()) {
+        throw new RefusedException(
+            Code.NOT_FOUND,
+            "%s is not a scope; a review with a source branch follows that branch's lease"
+                .formatted(scope));
+      }
+    } else if (!Scopes.isBranchScope(scope)
+        || scope.length() > RefNames.MAX_LENGTH
+        || (scope + "/").contains("//")
+        || scope.contains("*")) {
+      throw new RefusedException(
+          Code.INVALID,
+          "scope \"%s\" is not refs/heads, refs/heads/PATH or reviews/NUMBER".formatted(scope));
+    }
+  }
+}

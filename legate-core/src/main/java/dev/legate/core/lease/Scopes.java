@@ -1,0 +1,42 @@
+package dev.legate.core.lease;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.ref.RefNames;
+import java.util.List;
+
+/** Names of lease scopes: a review, or a subtree of the branch namespace. */
+public final class Scopes {
+  /** Confers the right to create any branch that no narrower row covers. */
+  public static final String ALL_BRANCHES = "refs/heads";
+
+  private static final String REVIEW_PREFIX = "reviews/";
+
+  private Scopes() {}
+
+  public static String ofReview(int number) {
+    return REVIEW_PREFIX + number;
+  }
+
+  public static String ofSite(String site) {
+    return RefNames.BRANCH_PREFIX + site;
+  }
+
+  public static List<String> listPersonalScopes(String login) {
+    return List.of(RefNames.BRANCH_PREFIX + login, RefNames.BRANCH_PREFIX + "users/" + login);
+  }
+
+  public static boolean isReview(String scope) {
+    return scope.startsWith(REVIEW_PREFIX);
+  }
+
+  public static boolean isBranchScope(String scope) {
+    return RefNames.isBranch(scope) || scope.equals(ALL_BRANCHES);
+  }
+
+  public static boolean isSiteScope(ProjectView view, String scope) {
+    return RefNames.isBranch(scope)
+        && view.findSite(RefNames.shortenBranch(scope)).isPresent()
+        // A branch that predates the site keeps its name.
+        && view.refs().find(scope).isEmpty();
+  }
+}

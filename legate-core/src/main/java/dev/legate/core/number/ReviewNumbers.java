@@ -1,0 +1,245 @@
+package dev.legate.core.number;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.InvariantViolationException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.NumberChange;
+import dev.legate.core.proto.NumberCursor;
+import dev.legate.core.proto.NumberRange;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Review numbers. The primary takes its own from a cursor and grants blocks to replicas from the
+ * same cursor, which never moves back.
+ *
+ * <p>Each incarnation of the primary has its own span of numbers, so a primary restored from backup
+ * cannot repeat a number that it issued and then lost. The start of a span serves ordinary blocks,
+ * the rest overflow blocks.
+ */
+public final class ReviewNumbers {
+  /** The reserve of a replica in a project with no history. */
+  public static final int MINIMUM_RESERVE = 20;
+
+  public static final int OVERFLOW_BLOCK_SIZE = 1_000_000;
+
+  private static final int SPAN_SIZE = 100_000_000;
+  private static final int OVERFLOW_OFFSET = 10_000_000;
+
+  /** The highest incarnation whose span lies below 2^31. */
+  public static final int MAX_INCARNATION = Integer.MAX_VALUE / SPAN_SIZE - 1;
+
+  private static final String SUBJECT = "the review number cursor";
+
+  private ReviewNumbers() {}
+
+  /** Returns the count of unused numbers in the site's ordinary blocks. */
+  public static int countReserved(SiteState site) {
+    return site.getReservedNumbersList().stream().mapToInt(ReviewNumbers::countNumbers).sum();
+  }
+
+  public static int countNumbers(NumberRange range) {
+    return range.getEnd() - range.getStart();
+  }
+
+  public static boolean isOverflow(int number) {
+    return number % SPAN_SIZE >= OVERFLOW_OFFSET;
+  }
+
+  /** Returns the cursor with which an incarnation of the primary starts. */
+  public static NumberCursor restartCursor(NumberCursor cursor, int incarnation) {
+    return cursor.toBuilder()
+        .setNextNumber(incarnation * SPAN_SIZE + 1)
+        .setNextOverflowNumber(incarnation * SPAN_SIZE + OVERFLOW_OFFSET)
+        .build();
+  }
+
+  /** Tops a replica's reserve up to {@code count}, and replaces a missing overflow block. */
+  public static void reserve(CommandContext context, String siteName, int count) {
+    context.requirePrimary(SUBJECT);
+    SiteState site = context.requireSite(siteName);
+    if (siteName.equals(context.site())) {
+      return;
+    }
+    int start = context.view().state().getNumberCursor().getNextNumber();
+    int missingCount = Math.min(count - countReserved(site), OVERFLOW_OFFSET - start % SPAN_SIZE);
+    if (missingCount > 0) {
+      emit(context, site, NumberChange.newBuilder().setGranted(createRange(start, missingCount)));
+    }
+    grantOverflowIfMissing(context, site);
+  }
+
+  public static void skipThrough(CommandContext context, int number) {
+    context.requirePrimary(SUBJECT);
+    if (number < 0 || number >= OVERFLOW_OFFSET) {
+      throw new RefusedException(
+          Code.INVALID,
+          "imported review number %d is not below %d".formatted(number, OVERFLOW_OFFSET));
+    }
+    if (number > context.view().state().getNumberCursor().getSkippedThrough()) {
+      emit(
+          context,
+          context.requireSite(context.site()),
+          NumberChange.newBuilder().setSkippedThrough(number));
+      for (SiteState site : context.view().state().getSitesList()) {
+        if (!site.getRetired()) {
+          reserve(context, site.getName(), MINIMUM_RESERVE);
+        }
+      }
+    }
+  }
+
+  public static int consumeNext(CommandContext context) {
+    ProjectView view = context.view();
+    if (view.isPrimary() && isOverflow(view.state().getNumberCursor().getNextNumber())) {
+      grantOverflowIfMissing(context, context.requireSite(context.site()));
+    }
+    SiteState site = context.requireSite(context.site());
+    int nextNumber = view.state().getNumberCursor().getNextNumber();
+    int number;
+    if (view.isPrimary() && !isOverflow(nextNumber)) {
+      number = nextNumber;
+    } else if (site.getReservedNumbersCount() > 0) {
+      number = site.getReservedNumbers(0).getStart();
+    } else if (countNumbers(site.getOverflowNumbers()) > 0) {
+      number = site.getOverflowNumbers().getStart();
+    } else {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s has no review numbers until %s grants a block"
+              .formatted(site.getName(), view.state().getPrimary()));
+    }
+    emit(context, site, NumberChange.newBuilder().setConsumed(number));
+    return number;
+  }
+
+  public static void apply(ChangeContext context, NumberChange change) {
+    if (!change.hasConsumed()) {
+      context.checkFromPrimary("a number block");
+    }
+    NumberCursor cursor = context.view().state().getNumberCursor();
+    switch (change.getKindCase()) {
+      case CONSUMED -> applyConsumption(context, change.getConsumed());
+      case GRANTED -> {
+        applyGrant(
+            context,
+            change,
+            change.getGranted(),
+            cursor.getNextNumber(),
+            site -> site.addReservedNumbers(change.getGranted()));
+        context.updateState(
+            state -> state.getNumberCursorBuilder().setNextNumber(change.getGranted().getEnd()));
+      }
+      case OVERFLOW_GRANTED -> {
+        applyGrant(
+            context,
+            change,
+            change.getOverflowGranted(),
+            cursor.getNextOverflowNumber(),
+            site -> site.setOverflowNumbers(change.getOverflowGranted()));
+        context.updateState(state ->
+            state
+                .getNumberCursorBuilder()
+                .setNextOverflowNumber(change.getOverflowGranted().getEnd()));
+      }
+      case SKIPPED_THROUGH ->
+          context.updateState(state -> {
+            int number = change.getSkippedThrough();
+            state
+                .getNumberCursorBuilder()
+                .setSkippedThrough(number)
+                .setNextNumber(Math.max(cursor.getNextNumber(), number + 1));
+            state.getSitesBuilderList().forEach(site -> dropReservedThrough(site, number));
+          });
+      case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of number change");
+    }
+  }
+
+  private static void applyGrant(
+      ChangeContext context,
+      NumberChange change,
+      NumberRange block,
+      int expectedStart,
+      Consumer<SiteState.Builder> addBlock) {
+    checkInvariant(
+        block.getStart() == expectedStart,
+        "a block starts at %d, but the cursor is at %d",
+        block.getStart(),
+        expectedStart);
+    context.updateSite(
+        change.getSite(),
+        site -> {
+          // A restore discards the site's blocks, whether it is applied before or after this grant.
+          if (site.getIncarnation() == change.getSiteIncarnation()) {
+            addBlock.accept(site);
+          }
+        });
+  }
+
+  private static void applyConsumption(ChangeContext context, int number) {
+    String origin = context.record().getOrigin();
+    ProjectState project = context.view().state();
+    if (origin.equals(project.getPrimary())
+        && number == project.getNumberCursor().getNextNumber()
+        && !isOverflow(number)) {
+      context.updateState(state -> state.getNumberCursorBuilder().setNextNumber(number + 1));
+      return;
+    }
+    context.updateSite(
+        origin,
+        site -> {
+          if (site.getReservedNumbersCount() > 0
+              && site.getReservedNumbers(0).getStart() == number) {
+            dropReservedThrough(site, number);
+          } else if (countNumbers(site.getOverflowNumbers()) > 0
+              && site.getOverflowNumbers().getStart() == number) {
+            site.getOverflowNumbersBuilder().setStart(number + 1);
+          } else {
+            // The replica may have used the number before it learned of an import.
+            checkInvariant(
+                number <= project.getNumberCursor().getSkippedThrough(),
+                "%s used review number %d, which is not next in its blocks",
+                origin,
+                number);
+          }
+        });
+  }
+
+  private static void dropReservedThrough(SiteState.Builder site, int number) {
+    List<NumberRange> remaining =
+        site.getReservedNumbersList().stream()
+            .map(
+                range -> range.toBuilder().setStart(Math.max(range.getStart(), number + 1)).build())
+            .filter(range -> countNumbers(range) > 0)
+            .toList();
+    site.clearReservedNumbers().addAllReservedNumbers(remaining);
+  }
+
+  private static void grantOverflowIfMissing(CommandContext context, SiteState site) {
+    int start = context.view().state().getNumberCursor().getNextOverflowNumber();
+    if (countNumbers(site.getOverflowNumbers()) == 0 && isOverflow(start)) {
+      emit(
+          context,
+          site,
+          NumberChange.newBuilder().setOverflowGranted(createRange(start, OVERFLOW_BLOCK_SIZE)));
+    }
+  }
+
+  private static NumberRange createRange(int start, int count) {
+    return NumberRange.newBuilder().setStart(start).setEnd(start + count).build();
+  }
+
+  private static void emit(CommandContext context, SiteState site, NumberChange.Builder change) {
+    context.emit(
+        Change.newBuilder()
+            .setNumbers(change.setSite(site.getName()).setSiteIncarnation(site.getIncarnation())));
+  }
+}

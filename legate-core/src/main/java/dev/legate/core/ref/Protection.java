@@ -1,0 +1,141 @@
+package dev.legate.core.ref;
+
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.LeaseView;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.ProtectionChange;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Protected branches. The primary owns every name that a protection pattern can match. */
+public final class Protection {
+  /** Protects the default branch of a new project. */
+  public static final ProtectionRule DEFAULT_RULE =
+      ProtectionRule.newBuilder().setPattern("main").setRequiredApprovals(1).build();
+
+  private static final int MAX_RULE_COUNT = 200;
+  private static final int MAX_PATTERN_LENGTH = 255;
+  private static final String SUBJECT = "branch protection";
+
+  private Protection() {}
+
+  public static void protect(CommandContext context, ProtectionRule rule) {
+    context.requirePrimary(SUBJECT);
+    String text = rule.getPattern();
+    if (text.isBlank() || text.length() > MAX_PATTERN_LENGTH || ("/" + text + "/").contains("//")) {
+      throw new RefusedException(
+          Code.INVALID,
+          "a branch pattern needs 1 to %d characters and no empty segment"
+              .formatted(MAX_PATTERN_LENGTH));
+    }
+    List<ProtectionRule> otherRules = listOtherRules(context.view(), text);
+    if (otherRules.size() >= MAX_RULE_COUNT) {
+      throw new RefusedException(
+          Code.INVALID, "a project has at most %d protection rules".formatted(MAX_RULE_COUNT));
+    }
+    BranchPattern pattern = new BranchPattern(text);
+    requireAllMatchesOwned(context.view(), pattern);
+    // The row keeps the matching names here when a wider scope is granted later.
+    if (context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
+      Leases.setRow(context, pattern.getEnclosingScope(), context.site());
+    }
+    context.emit(
+        Change.newBuilder()
+            .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
+  }
+
+  public static void unprotect(CommandContext context, String pattern) {
+    context.requirePrimary(SUBJECT);
+    List<ProtectionRule> otherRules = listOtherRules(context.view(), pattern);
+    if (otherRules.size() == context.view().state().getProtectionRulesCount()) {
+      throw new RefusedException(Code.NOT_FOUND, "no protection rule has the pattern " + pattern);
+    }
+    context.emit(
+        Change.newBuilder().setProtection(ProtectionChange.newBuilder().addAllRules(otherRules)));
+  }
+
+  public static void apply(ChangeContext context, ProtectionChange change) {
+    context.checkFromPrimary(SUBJECT);
+    context.updateState(
+        state -> state.clearProtectionRules().addAllProtectionRules(change.getRulesList()));
+  }
+
+  /** Returns a pattern whose names would leave the primary if {@code scope} were granted. */
+  public static Optional<BranchPattern> findPatternBlockingGrant(ProjectView view, String scope) {
+    return view.state().getProtectionRulesList().stream()
+        .map(rule -> new BranchPattern(rule.getPattern()))
+        .filter(pattern ->
+            matchesWithin(view, pattern, scope)
+                && !pattern.getEnclosingScope().startsWith(scope + "/"))
+        .findFirst();
+  }
+
+  static void requirePushAllowed(CommandContext context, RefUpdate update) {
+    if (!context.view().isProtected(update.getName())) {
+      return;
+    }
+    String branch = RefNames.shortenBranch(update.getName());
+    if (update.getNewId().isEmpty()) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s is protected and cannot be deleted".formatted(branch));
+    }
+    if (!update.getOldId().isEmpty() && !update.getFastForward()) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s is protected and cannot be force-pushed".formatted(branch));
+    }
+    if (!context.actor().getAdmin()) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s is protected; only project administrators push to it directly".formatted(branch));
+    }
+  }
+
+  private static void requireAllMatchesOwned(ProjectView view, BranchPattern pattern) {
+    String enclosingScope = pattern.getEnclosingScope();
+    LeaseView leases = view.leases();
+    List<String> foreignScopes =
+        Stream.concat(
+                Stream.of(enclosingScope),
+                leases.listRowsBelow(enclosingScope).stream().map(Lease::getScope))
+            .filter(scope ->
+                !leases.getOwner(scope).equals(view.site())
+                    && (scope.equals(enclosingScope) || matchesWithin(view, pattern, scope)))
+            .toList();
+    for (String scope : foreignScopes) {
+      if (Scopes.isSiteScope(view, scope)) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the pattern %s covers the site scope %s; narrow it, or recall that scope first"
+                .formatted(pattern.pattern(), scope));
+      }
+    }
+    if (!foreignScopes.isEmpty()) {
+      throw RefusedException.forRequiredLeases(
+          foreignScopes,
+          "cannot protect %s while another site owns %s"
+              .formatted(pattern.pattern(), foreignScopes.getFirst()));
+    }
+  }
+
+  private static boolean matchesWithin(ProjectView view, BranchPattern pattern, String scope) {
+    // The bare name of a site scope is never a branch.
+    return pattern.matchesBelow(scope)
+        || (pattern.matches(scope) && !Scopes.isSiteScope(view, scope));
+  }
+
+  private static List<ProtectionRule> listOtherRules(ProjectView view, String pattern) {
+    return view.state().getProtectionRulesList().stream()
+        .filter(rule -> !rule.getPattern().equals(pattern))
+        .toList();
+  }
+}

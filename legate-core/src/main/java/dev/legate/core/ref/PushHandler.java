@@ -1,0 +1,137 @@
+package dev.legate.core.ref;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Handoff;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.review.ReviewStateMachine;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Evaluates a push: all of its ref updates and their review changes become one record. */
+public final class PushHandler {
+  private PushHandler() {}
+
+  public static void handle(CommandContext context, Push push) {
+    Set<String> names = new HashSet<>();
+    checkEach(
+        push.getUpdatesList(),
+        update -> {
+          if (!names.add(update.getName())) {
+            throw new RefusedException(
+                Code.INVALID, "the push names %s twice".formatted(update.getName()));
+          }
+          requireWritableName(context.view(), update.getName(), push.getImported());
+        });
+    requireSingleOwner(context, push);
+    // Deletions go first, so that one push can replace "a" with "a/b".
+    checkEach(
+        push.getUpdatesList().stream()
+            .sorted(Comparator.comparing(update -> !update.getNewId().isEmpty()))
+            .toList(),
+        update -> handleUpdate(context, update));
+  }
+
+  private static void handleUpdate(CommandContext context, RefUpdate update) {
+    String name = update.getName();
+    if (RefNames.isUpload(name)) {
+      ReviewStateMachine.handleUpload(context, update);
+      return;
+    }
+    Protection.requirePushAllowed(context, update);
+    RefState previous = context.view().refs().getState(name);
+    Refs.update(context, name, update.getOldId(), update.getNewId());
+    if (RefNames.isBranch(name)) {
+      ReviewStateMachine.handleBranchUpdate(context, update);
+      Handoff.moveLeaseIfDue(context, previous);
+    }
+  }
+
+  private static void requireWritableName(ProjectView view, String name, boolean imported) {
+    if (name.length() > RefNames.MAX_LENGTH) {
+      throw new RefusedException(
+          Code.INVALID,
+          "the ref name has %d characters; the limit is %d"
+              .formatted(name.length(), RefNames.MAX_LENGTH));
+    }
+    if (!name.startsWith("refs/") || name.indexOf('/', "refs/".length()) < 0) {
+      throw new RefusedException(
+          Code.INVALID, "%s is not of the form refs/CATEGORY/NAME".formatted(name));
+    }
+    if (RefNames.isReviewRef(name)) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "review refs are read-only; push to the review's branch or to refs/for/TARGET");
+    }
+    if (name.startsWith(RefNames.RESCUE_PREFIX) && !imported) {
+      throw new RefusedException(Code.FORBIDDEN, "rescue refs are read-only");
+    }
+    if (Scopes.isSiteScope(view, name)) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "the branch name %1$s is reserved for the site; use %1$s/NAME"
+              .formatted(RefNames.shortenBranch(name)));
+    }
+  }
+
+  private static void requireSingleOwner(CommandContext context, Push push) {
+    Map<String, String> ownersByName = new LinkedHashMap<>();
+    checkEach(
+        push.getUpdatesList(),
+        update ->
+            ownersByName.put(
+                update.getName(),
+                RefNames.isUpload(update.getName())
+                    ? ReviewStateMachine.findUploadOwner(context, update)
+                    : context.view().leases().getOwner(update.getName())));
+    if (ownersByName.values().stream().allMatch(context.site()::equals)) {
+      return;
+    }
+    List<Refusal> causes =
+        ownersByName.entrySet().stream()
+            .map(entry ->
+                RefusedException.forOtherOwner(entry.getKey(), entry.getValue()).getRefusal())
+            .toList();
+    Refusal.Builder refusal =
+        Set.copyOf(ownersByName.values()).size() == 1
+            ? causes.getFirst().toBuilder()
+            : Refusal.newBuilder()
+                .setCode(Code.MIXED_OWNERS)
+                .setMessage("an atomic push needs one owner, but " + describeOwners(causes));
+    throw new RefusedException(refusal.addAllCauses(causes).build());
+  }
+
+  /** Names one ref for each owner. */
+  private static String describeOwners(List<Refusal> causes) {
+    Map<String, String> messagesByOwner = new LinkedHashMap<>();
+    causes.forEach(cause -> messagesByOwner.putIfAbsent(cause.getOwner(), cause.getMessage()));
+    return String.join(" and ", messagesByOwner.values());
+  }
+
+  /** Runs {@code action} on every update, then refuses with one cause for each refused ref. */
+  private static void checkEach(List<RefUpdate> updates, Consumer<RefUpdate> action) {
+    List<Refusal> causes = new ArrayList<>();
+    for (RefUpdate update : updates) {
+      try {
+        action.accept(update);
+      } catch (RefusedException e) {
+        causes.add(e.getRefusal().toBuilder().setSubject(update.getName()).build());
+      }
+    }
+    if (!causes.isEmpty()) {
+      throw new RefusedException(causes.getFirst().toBuilder().addAllCauses(causes).build());
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.legate.core.ref;
+
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Reads a project's refs and their histories. */
+public final class RefView {
+  static final Table<RefState> REFS = Table.ofMessages(0x01, RefState.parser());
+
+  /** Kept apart so that an advertisement does not step over every branch that ever existed. */
+  static final Table<RefState> DELETED_REFS = Table.ofMessages(0x02, RefState.parser());
+
+  /** Kept apart because a project can have a hundred times more of them than branches. */
+  static final Table<RefState> REVIEW_REFS = Table.ofMessages(0x03, RefState.parser());
+
+  /** Keyed by (name, version). */
+  static final Table<RefHistoryEntry> HISTORY = Table.ofMessages(0x04, RefHistoryEntry.parser());
+
+  private final Tables tables;
+
+  public RefView(Tables tables) {
+    this.tables = tables;
+  }
+
+  /** Returns the existing ref with this name, which may be a review ref. */
+  public Optional<RefState> find(String name) {
+    return tables.find(RefNames.isReviewRef(name) ? REVIEW_REFS : REFS, Key.of(name));
+  }
+
+  /** Returns the ID that {@code name} points to, or the empty string. */
+  public String getObjectId(String name) {
+    return find(name).map(RefState::getObjectId).orElse("");
+  }
+
+  /** Returns the state of a name, whether its ref exists, was deleted or never existed. */
+  public RefState getState(String name) {
+    return find(name)
+        .or(() -> tables.find(DELETED_REFS, Key.of(name)))
+        .orElseGet(() -> RefState.newBuilder().setName(name).build());
+  }
+
+  /** Visits existing refs that start with {@code prefix}, in Git's order, except review refs. */
+  public void scan(String prefix, Predicate<RefState> visitor) {
+    tables.scan(REFS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);
+  }
+
+  /** Returns the refs that {@link #scan} visits. */
+  public List<RefState> list(String prefix) {
+    return tables.list(REFS, Key.ofPrefix(prefix));
+  }
+
+  /** Visits the refs under {@code refs/changes/} and {@code refs/pull/} with {@code prefix}. */
+  public void scanReviewRefs(String prefix, Predicate<RefState> visitor) {
+    tables.scan(REVIEW_REFS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);
+  }
+
+  /** Returns updates of {@code name}, oldest first. Versions are gap-free from 1. */
+  public List<RefHistoryEntry> listHistory(String name, long firstVersion, int limit) {
+    return tables.listRange(
+        HISTORY, Key.of(name).add(firstVersion), Key.of(name), ScanOrder.ASCENDING, limit);
+  }
+
+  /** Returns an existing ref that is a directory of {@code name}, or lies in that directory. */
+  public Optional<RefState> findConflictingRef(String name) {
+    return RefNames.listSelfAndAncestors(name).stream()
+        .skip(1)
+        .flatMap(ancestor -> find(ancestor).stream())
+        .findFirst()
+        .or(() -> tables.findFirst(REFS, Key.ofPrefix(name + "/"), ScanOrder.ASCENDING));
+  }
+}

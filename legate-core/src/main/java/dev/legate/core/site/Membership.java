@@ -1,0 +1,178 @@
+package dev.legate.core.site;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.InvariantViolationException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
+
+/** The sites of a project: joining, incarnations and closing. */
+public final class Membership {
+  private Membership() {}
+
+  /** Writes the project's first change, if this site is the primary and the project is new. */
+  public static void createIfMissing(CommandContext context, JoinSites join) {
+    if (context.view().state().getSitesCount() > 0) {
+      return;
+    }
+    if (!join.getSites(0).equals(context.site())) {
+      throw RefusedException.forOtherOwner("project creation", join.getSites(0));
+    }
+    join(context, context.site(), 0);
+    if (context.view().projectId() != ProjectView.CATALOG_ID) {
+      Protection.protect(context, Protection.DEFAULT_RULE);
+    }
+  }
+
+  public static void joinSites(CommandContext context, JoinSites join) {
+    context.requirePrimary("the list of sites");
+    if (join.getSitesCount() > UniqueIds.MAX_SITE_COUNT) {
+      throw new RefusedException(
+          Code.INVALID, "an installation has at most %d sites".formatted(UniqueIds.MAX_SITE_COUNT));
+    }
+    for (int index = 0; index < join.getSitesCount(); index++) {
+      String site = join.getSites(index);
+      if (!site.isEmpty() && context.view().findSite(site).isEmpty()) {
+        join(context, site, index);
+      }
+    }
+  }
+
+  /** Records that this site was restored, before the first number or ID that it then issues. */
+  public static void adoptIncarnation(CommandContext context) {
+    int incarnation = context.command().getIncarnation();
+    if (incarnation > context.requireSite(context.site()).getIncarnation()) {
+      emit(context, context.site(), SiteChange.newBuilder().setIncarnation(incarnation));
+    }
+  }
+
+  public static void setClosed(CommandContext context, boolean closed) {
+    context.requirePrimary("the project's lifecycle");
+    if (context.requireSite(context.site()).getClosed() == closed) {
+      return;
+    }
+    if (closed) {
+      emit(context, context.site(), SiteChange.newBuilder().setClosed(true));
+      return;
+    }
+    // A confirmation still in flight would arrive after the reopening and close its site again.
+    if (!context.view().isClosedEverywhere()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the project cannot be reopened until every site has confirmed that it is closed");
+    }
+    for (SiteState site : context.view().state().getSitesList()) {
+      emit(context, site.getName(), SiteChange.newBuilder().setClosed(false));
+    }
+  }
+
+  /** Answers the primary's close request, if there is an unanswered one. */
+  public static void confirmClosed(CommandContext context) {
+    if (context.requireSite(context.view().state().getPrimary()).getClosed()
+        && !context.requireSite(context.site()).getClosed()) {
+      emit(context, context.site(), SiteChange.newBuilder().setClosed(true));
+    }
+  }
+
+  public static void apply(ChangeContext context, SiteChange change) {
+    String name = change.getSite();
+    if (context.view().state().getSitesCount() == 0) {
+      context.updateState(state ->
+          state
+              .setPrimary(context.record().getOrigin())
+              .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), 0)));
+    }
+    boolean concernsOrigin =
+        name.equals(context.record().getOrigin())
+            && (change.hasIncarnation() || change.getClosed());
+    if (!concernsOrigin) {
+      context.checkFromPrimary("a change of site " + name);
+    }
+    switch (change.getKindCase()) {
+      case JOINED_WITH_INDEX ->
+          context.updateState(state ->
+              state.addSites(
+                  SiteState.newBuilder().setName(name).setIndex(change.getJoinedWithIndex())));
+      case INCARNATION -> applyIncarnation(context, name, change.getIncarnation());
+      case CLOSED -> context.updateSite(name, site -> site.setClosed(change.getClosed()));
+      case RETIRED ->
+          context.updateSite(
+              name, site -> site.setRetired(true).clearReservedNumbers().clearOverflowNumbers());
+      case RESCUED_SEQUENCE ->
+          context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
+      case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of site change");
+    }
+  }
+
+  static void emit(CommandContext context, String site, SiteChange.Builder change) {
+    context.emit(Change.newBuilder().setSite(change.setSite(site)));
+  }
+
+  private static void applyIncarnation(ChangeContext context, String name, int incarnation) {
+    checkInvariant(
+        incarnation <= ReviewNumbers.MAX_INCARNATION,
+        "incarnation %d of %s is above the limit of %d",
+        incarnation,
+        name,
+        ReviewNumbers.MAX_INCARNATION);
+    // The lost incarnation may have used any number in its blocks.
+    context.updateSite(
+        name,
+        site -> site.setIncarnation(incarnation).clearReservedNumbers().clearOverflowNumbers());
+    if (name.equals(context.view().state().getPrimary())) {
+      context.updateState(state ->
+          state.setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), incarnation)));
+    }
+  }
+
+  /** Adds a site with what it needs to work through a cut: its scope and review numbers. */
+  private static void join(CommandContext context, String site, int index) {
+    emit(context, site, SiteChange.newBuilder().setJoinedWithIndex(index));
+    ProjectView view = context.view();
+    if (view.projectId() == ProjectView.CATALOG_ID) {
+      return;
+    }
+    ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE);
+    String scope = Scopes.ofSite(site);
+    if (Scopes.isSiteScope(view, scope)
+        && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {
+      Leases.pin(context, LeasePin.newBuilder().setScope(scope).setSite(site).build());
+      // If another replica holds refs/heads, the scope is recalled now and granted on its release.
+      if (view.leases().getOwner(scope).equals(context.site())) {
+        Leases.grant(context, scope, site);
+      } else {
+        Leases.recall(context, scope);
+      }
+    }
+  }
+
+  /** Completes the grant that {@link #join} could only start, once {@code row} is released. */
+  public static void grantRecalledSiteScope(CommandContext context, Lease row) {
+    String site = RefNames.shortenBranch(row.getScope());
+    ProjectView view = context.view();
+    if (Scopes.isSiteScope(view, row.getScope())
+        && view.leases().getOwner(row.getScope()).equals(context.site())
+        && view.leases()
+            .findPin(row.getScope())
+            .filter(pin -> pin.getSite().equals(site))
+            .isPresent()
+        && Protection.findPatternBlockingGrant(view, row.getScope()).isEmpty()) {
+      Leases.grant(context, row.getScope(), site);
+    }
+  }
+}

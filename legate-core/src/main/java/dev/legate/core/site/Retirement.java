@@ -1,0 +1,78 @@
+package dev.legate.core.site;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.LeaseView;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.Refs;
+import dev.legate.core.review.ReviewStateMachine;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Forced revocation of a destroyed replica, and the rescue of its records should it return. */
+public final class Retirement {
+  private Retirement() {}
+
+  public static void retire(CommandContext context, String site) {
+    context.requirePrimary("the list of sites");
+    if (site.equals(context.site())) {
+      throw new RefusedException(Code.INVALID, "the primary cannot be retired");
+    }
+    if (context.view().findSite(site).map(SiteState::getRetired).orElse(true)) {
+      return;
+    }
+    Membership.emit(context, site, SiteChange.newBuilder().setRetired(true));
+    LeaseView leases = context.view().leases();
+    List<String> scopes = new ArrayList<>();
+    leases.scanRows("", row -> !row.getSite().equals(site) || scopes.add(row.getScope()));
+    scopes.forEach(scope -> Leases.setRow(context, scope, context.site()));
+    for (LeasePin pin : leases.listPins()) {
+      if (pin.getSite().equals(site)) {
+        Leases.pin(context, pin.toBuilder().clearSite().build());
+      }
+    }
+  }
+
+  /** Returns the last record of {@code site} that was either applied or rescued. */
+  public static long getReceivedSequence(ProjectView view, String site) {
+    return Math.max(
+        view.log().getAppliedSequence(site),
+        view.findSite(site).map(SiteState::getRescuedSequence).orElse(0L));
+  }
+
+  /** Rewrites a retired site's late record as a record of the primary that conflicts with none. */
+  public static void rescue(CommandContext context, ProjectRecord record) {
+    Membership.emit(
+        context,
+        record.getOrigin(),
+        SiteChange.newBuilder().setRescuedSequence(record.getSequence()));
+    for (Change change : record.getChangesList()) {
+      if (change.hasRef() && !change.getRef().getNewId().isEmpty()) {
+        String name = chooseRescueName(context.view(), record, change.getRef().getName());
+        Refs.update(
+            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
+      } else if (change.hasReview()) {
+        ReviewStateMachine.rescue(context, record, change.getReview());
+      } else if (change.hasLfsObject()) {
+        context.emit(change);
+      }
+    }
+  }
+
+  private static String chooseRescueName(ProjectView view, ProjectRecord record, String refName) {
+    String directory = RefNames.RESCUE_PREFIX + record.getOrigin() + "/";
+    String path = refName.substring("refs/".length());
+    // Deletions are not replayed, so "x" can still exist when the site's later "x/y" arrives.
+    return view.refs().findConflictingRef(directory + path).isEmpty()
+        ? directory + path
+        : directory + record.getSequence() + "/" + path;
+  }
+}

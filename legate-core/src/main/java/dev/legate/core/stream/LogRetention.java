@@ -1,0 +1,117 @@
+package dev.legate.core.stream;
+
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.TrimLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Trims a project's log in two stages: bulky object payloads first, and the records themselves,
+ * which the audit log reads, later. Neither stage passes an entry that a peer still lacks.
+ */
+public final class LogRetention {
+  /** Bounds the time for which one command occupies the shard. */
+  private static final int MAX_ENTRIES_PER_STAGE = 2000;
+
+  private LogRetention() {}
+
+  public static void trim(MutableTables tables, TrimLog trim) {
+    LogState state = new LogView(tables).state();
+    long payloadPosition =
+        trimStage(
+            tables,
+            ShardView.OLDEST_PAYLOADS,
+            state.getPayloadTrimmedPosition(),
+            logged ->
+                logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis()
+                    && state.getOutboxesMap().values().stream()
+                        .allMatch(outbox ->
+                            VersionVectors.covers(outbox.getAcknowledged(), logged.record())),
+            logged -> {
+              tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
+              tables.delete(
+                  LogView.POSITIONS_BY_REQUEST_ID, Key.of(logged.record().getRequestId()));
+            });
+    long recordPosition =
+        trimStage(
+            tables,
+            ShardView.OLDEST_RECORDS,
+            state.getTrimmedPosition(),
+            logged ->
+                logged.record().getTimeMillis() < trim.getRecordsBeforeMillis()
+                    && logged.position() <= payloadPosition,
+            logged -> {
+              tables.delete(LogView.ENTRIES, Key.of(logged.position()));
+              // The latest trimmed entry stays in the index: a peer's head may still point to it.
+              tables.delete(
+                  LogView.STREAM_INDEX,
+                  Key.of(logged.record().getOrigin()).add(logged.record().getSequence() - 1));
+            });
+    if (payloadPosition != state.getPayloadTrimmedPosition()
+        || recordPosition != state.getTrimmedPosition()) {
+      tables.put(
+          LogView.STATE,
+          Key.EMPTY,
+          state.toBuilder()
+              .setPayloadTrimmedPosition(payloadPosition)
+              .setTrimmedPosition(recordPosition)
+              .build());
+    }
+  }
+
+  /** Enters the project in the shard's age indexes when {@code record} is its oldest entry. */
+  static void indexIfOldest(
+      MutableTables tables, LogState stateBeforeAppend, ProjectRecord record) {
+    if (stateBeforeAppend.getPosition() == stateBeforeAppend.getPayloadTrimmedPosition()) {
+      putAgeIndex(tables, ShardView.OLDEST_PAYLOADS, record);
+    }
+    if (stateBeforeAppend.getPosition() == stateBeforeAppend.getTrimmedPosition()) {
+      putAgeIndex(tables, ShardView.OLDEST_RECORDS, record);
+    }
+  }
+
+  /** Returns the position of the last entry that the stage has trimmed. */
+  private static long trimStage(
+      MutableTables tables,
+      Table<Long> ageIndex,
+      long trimmedPosition,
+      Predicate<LoggedRecord> isExpired,
+      Consumer<LoggedRecord> delete) {
+    LogView log = new LogView(tables);
+    List<LoggedRecord> expired = new ArrayList<>();
+    log.scan(
+        trimmedPosition + 1,
+        logged ->
+            isExpired.test(logged)
+                && expired.add(logged)
+                && expired.size() < MAX_ENTRIES_PER_STAGE);
+    if (expired.isEmpty()) {
+      return trimmedPosition;
+    }
+    expired.forEach(delete);
+    long lastPosition = expired.getLast().position();
+    tables
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .delete(ageIndex, createAgeKey(expired.getFirst().record()));
+    log.find(lastPosition + 1).ifPresent(oldest -> putAgeIndex(tables, ageIndex, oldest.record()));
+    return lastPosition;
+  }
+
+  private static void putAgeIndex(
+      MutableTables tables, Table<Long> ageIndex, ProjectRecord record) {
+    tables
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .put(ageIndex, createAgeKey(record), record.getProjectId());
+  }
+
+  private static Key createAgeKey(ProjectRecord record) {
+    return Key.of(record.getTimeMillis()).add(record.getProjectId());
+  }
+}

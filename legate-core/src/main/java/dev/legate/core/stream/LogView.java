@@ -1,0 +1,142 @@
+package dev.legate.core.stream;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LogEntry;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StreamIndexEntry;
+import dev.legate.core.proto.VersionVector;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * Reads a project's local log: the records of all origins, in the order in which this site applied
+ * them. That order is causal, so the outbox for a peer is simply the entries that the peer lacks.
+ */
+public final class LogView {
+  static final Table<LogState> STATE = Table.ofMessages(0x80, LogState.parser());
+  static final Table<LogEntry> ENTRIES = Table.ofMessages(0x81, LogEntry.parser());
+  static final Table<ObjectPayload> PAYLOADS = Table.ofMessages(0x82, ObjectPayload.parser());
+
+  /** Keyed by (origin, sequence). */
+  static final Table<StreamIndexEntry> STREAM_INDEX =
+      Table.ofMessages(0x83, StreamIndexEntry.parser());
+
+  static final Table<Long> POSITIONS_BY_REQUEST_ID = Table.ofLongs(0x84);
+
+  private static final Key LAST_POSITION = Key.of(Long.MAX_VALUE);
+
+  private final Tables tables;
+
+  public LogView(Tables tables) {
+    this.tables = tables;
+  }
+
+  public LogState state() {
+    return tables.find(STATE, Key.EMPTY).orElse(LogState.getDefaultInstance());
+  }
+
+  public VersionVector getApplied() {
+    return state().getApplied();
+  }
+
+  public long getAppliedSequence(String origin) {
+    return VersionVectors.getSequence(getApplied(), origin);
+  }
+
+  public OutboxState getOutbox(String peer) {
+    return state().getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
+  }
+
+  public Optional<LoggedRecord> find(long position) {
+    return tables.find(ENTRIES, Key.of(position)).map(LoggedRecord::fromEntry);
+  }
+
+  public Optional<StreamIndexEntry> findIndexEntry(String origin, long sequence) {
+    return tables.find(STREAM_INDEX, Key.of(origin).add(sequence));
+  }
+
+  /** Returns the objects of the entry at {@code position}; empty if none or already trimmed. */
+  public ObjectPayload getPayload(long position) {
+    return tables.find(PAYLOADS, Key.of(position)).orElse(ObjectPayload.getDefaultInstance());
+  }
+
+  /** Visits the retained payloads, whose objects and files must not be discarded. */
+  public void scanPayloads(Predicate<ObjectPayload> visitor) {
+    tables.scan(PAYLOADS, Key.EMPTY, ScanOrder.ASCENDING, visitor);
+  }
+
+  /** Returns the result of the command that wrote a record under {@code requestId}, at any site. */
+  public Optional<CommandResult> findResult(String requestId) {
+    return requestId.isEmpty()
+        ? Optional.empty()
+        : tables
+            .find(POSITIONS_BY_REQUEST_ID, Key.of(requestId))
+            .flatMap(this::find)
+            .map(logged -> logged.record().getResult());
+  }
+
+  /** Visits the entries from {@code firstPosition} on, until the visitor returns false. */
+  public void scan(long firstPosition, Predicate<LoggedRecord> visitor) {
+    tables.scanRange(
+        ENTRIES,
+        Key.of(firstPosition),
+        LAST_POSITION,
+        ScanOrder.ASCENDING,
+        entry -> visitor.test(LoggedRecord.fromEntry(entry)));
+  }
+
+  /** Visits the entries from {@code lastPosition} back, until the visitor returns false. */
+  public void scanBackward(long lastPosition, Predicate<LoggedRecord> visitor) {
+    tables.scanRange(
+        ENTRIES,
+        Key.EMPTY,
+        Key.of(lastPosition),
+        ScanOrder.DESCENDING,
+        entry -> visitor.test(LoggedRecord.fromEntry(entry)));
+  }
+
+  /** Visits, in the order to send them, the records that a peer at {@code peerVector} lacks. */
+  public void scanMissing(VersionVector peerVector, Predicate<LoggedRecord> visitor) {
+    streamFirstMissingPositions(peerVector)
+        .min()
+        .ifPresent(position ->
+            scan(
+                position,
+                logged ->
+                    VersionVectors.covers(peerVector, logged.record()) || visitor.test(logged)));
+  }
+
+  /** Returns whether a peer at {@code peerVector} lacks records that this log has trimmed. */
+  public boolean needsSnapshot(VersionVector peerVector) {
+    long trimmedPosition = state().getPayloadTrimmedPosition();
+    return streamFirstMissingPositions(peerVector)
+        .anyMatch(position -> position <= trimmedPosition);
+  }
+
+  /** For each stream in which the peer is behind: its next record's position, or 0 if gone. */
+  private LongStream streamFirstMissingPositions(VersionVector peerVector) {
+    return getApplied().getHeadsMap().entrySet().stream()
+        .filter(head ->
+            head.getValue().getSequence() > VersionVectors.getSequence(peerVector, head.getKey()))
+        .mapToLong(head ->
+            findIndexEntry(head.getKey(), VersionVectors.getSequence(peerVector, head.getKey()) + 1)
+                .map(StreamIndexEntry::getPosition)
+                .orElse(0L));
+  }
+
+  void requireRunning() {
+    String fault = state().getStreamFault();
+    if (!fault.isEmpty()) {
+      throw new RefusedException(Code.STREAM_FAULT, fault);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.legate.core.stream;
+
+import com.google.protobuf.ByteString;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.LogEntry;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.StreamIndexEntry;
+import dev.legate.core.proto.VersionVector;
+import java.util.List;
+
+/** Appends to a project's log and keeps each peer's outbox counters. */
+public final class LogWriter {
+  private final MutableTables tables;
+  private final MutableTables shardTables;
+  private final ProjectView view;
+  private final LogView log;
+
+  public LogWriter(MutableTables tables, String site) {
+    this.tables = tables;
+    this.shardTables = tables.withProject(ShardView.SHARD_TABLES_ID);
+    this.view = new ProjectView(tables, site);
+    this.log = view.log();
+  }
+
+  /** Appends a record whose changes are applied. {@code sender} is a site known to have it. */
+  public LoggedRecord append(
+      ProjectRecord record, ByteString encoded, ObjectPayload payload, String sender) {
+    LogState previous = log.state();
+    long position = previous.getPosition() + 1;
+    long transferBytes =
+        payload.getFilesList().stream().mapToLong(StoredFile::getSize).sum()
+            + payload.getSerializedSize()
+            + encoded.size();
+    LoggedRecord logged = new LoggedRecord(position, record, encoded, transferBytes);
+    StreamHead head = logged.computeHead();
+
+    tables.put(
+        LogView.ENTRIES,
+        Key.of(position),
+        LogEntry.newBuilder()
+            .setPosition(position)
+            .setEncodedRecord(encoded)
+            .setTransferBytes(transferBytes)
+            .build());
+    tables.put(
+        LogView.STREAM_INDEX,
+        Key.of(record.getOrigin()).add(record.getSequence()),
+        StreamIndexEntry.newBuilder()
+            .setPosition(position)
+            .setHash(head.getHash())
+            .setTransferBytes(transferBytes)
+            .build());
+    if (payload.getSerializedSize() > 0) {
+      tables.put(LogView.PAYLOADS, Key.of(position), payload);
+    }
+    if (!record.getRequestId().isEmpty()) {
+      tables.put(LogView.POSITIONS_BY_REQUEST_ID, Key.of(record.getRequestId()), position);
+    }
+    LogRetention.indexIfOldest(tables, previous, record);
+
+    LogState.Builder state =
+        previous.toBuilder()
+            .setPosition(position)
+            .setApplied(VersionVectors.advance(previous.getApplied(), record.getOrigin(), head))
+            .setLogicalTime(Math.max(previous.getLogicalTime(), record.getLogicalTime()));
+    List<String> peers = listPeers();
+    for (String peer : peers) {
+      OutboxState.Builder outbox =
+          previous.containsOutboxes(peer)
+              ? previous.getOutboxesOrThrow(peer).toBuilder()
+              : countPending(VersionVector.getDefaultInstance(), previous.getApplied());
+      if (peer.equals(sender)) {
+        outbox.setAcknowledged(
+            VersionVectors.advance(outbox.getAcknowledged(), record.getOrigin(), head));
+      } else if (!VersionVectors.covers(outbox.getAcknowledged(), record)) {
+        outbox
+            .setPendingRecords(outbox.getPendingRecords() + 1)
+            .setPendingBytes(outbox.getPendingBytes() + transferBytes);
+      }
+      putOutbox(state, peer, outbox.build());
+    }
+    for (String peer : previous.getOutboxesMap().keySet()) {
+      if (!peers.contains(peer)) {
+        putOutbox(state, peer, OutboxState.getDefaultInstance());
+        state.removeOutboxes(peer);
+      }
+    }
+    putState(state);
+    return logged;
+  }
+
+  public void acknowledge(Acknowledge acknowledge) {
+    log.requireRunning();
+    LogState previous = log.state();
+    if (!listPeers().contains(acknowledge.getPeer())) {
+      return;
+    }
+    OutboxState outbox = log.getOutbox(acknowledge.getPeer());
+    OutboxState.Builder updated;
+    if (acknowledge.getRewind()) {
+      updated = countPending(acknowledge.getApplied(), previous.getApplied());
+    } else {
+      // Counting only the newly acknowledged records keeps the cost independent of the backlog.
+      OutboxState.Builder delivered =
+          countPending(outbox.getAcknowledged(), acknowledge.getApplied());
+      updated =
+          OutboxState.newBuilder()
+              .setAcknowledged(
+                  VersionVectors.merge(outbox.getAcknowledged(), acknowledge.getApplied()))
+              .setPendingRecords(outbox.getPendingRecords() - delivered.getPendingRecords())
+              .setPendingBytes(outbox.getPendingBytes() - delivered.getPendingBytes());
+    }
+    LogState.Builder state = previous.toBuilder();
+    putOutbox(state, acknowledge.getPeer(), updated.build());
+    putState(state);
+  }
+
+  public void advancePruneEpoch(long expectedPosition) {
+    LogState state = log.state();
+    if (state.getPosition() != expectedPosition || state.getNextSnapshotChunk() > 0) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the project changed after reachability was computed at position %d"
+              .formatted(expectedPosition));
+    }
+    putState(state.toBuilder().setPruneEpoch(state.getPruneEpoch() + 1));
+  }
+
+  /** Stops the project's streams, or resumes them if {@code reason} is empty. */
+  public void setStreamFault(String reason, boolean rolledBack) {
+    LogState state = log.state();
+    putState(
+        state.toBuilder()
+            .setStreamFault(reason)
+            .setRolledBack(!reason.isEmpty() && (rolledBack || state.getRolledBack())));
+    if (reason.isEmpty()) {
+      shardTables.delete(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()));
+    } else {
+      shardTables.put(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()), view.projectId());
+    }
+  }
+
+  /** Replicas exchange records only with the primary. */
+  private List<String> listPeers() {
+    ProjectState project = view.state();
+    if (!view.isPrimary()) {
+      return List.of(project.getPrimary());
+    }
+    return project.getSitesList().stream()
+        .filter(site -> !site.getRetired() && !site.getName().equals(view.site()))
+        .map(SiteState::getName)
+        .toList();
+  }
+
+  /** Totals the logged records that {@code through} covers and {@code acknowledged} does not. */
+  private OutboxState.Builder countPending(VersionVector acknowledged, VersionVector through) {
+    OutboxState.Builder outbox = OutboxState.newBuilder().setAcknowledged(acknowledged);
+    through
+        .getHeadsMap()
+        .forEach((origin, head) ->
+            tables.scanRange(
+                LogView.STREAM_INDEX,
+                Key.of(origin).add(VersionVectors.getSequence(acknowledged, origin) + 1),
+                Key.of(origin).add(head.getSequence()),
+                ScanOrder.ASCENDING,
+                entry -> {
+                  outbox
+                      .setPendingRecords(outbox.getPendingRecords() + 1)
+                      .setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());
+                  return true;
+                }));
+    return outbox;
+  }
+
+  private void putOutbox(LogState.Builder state, String peer, OutboxState outbox) {
+    boolean wasPending =
+        state.containsOutboxes(peer) && state.getOutboxesOrThrow(peer).getPendingRecords() > 0;
+    boolean pending = outbox.getPendingRecords() > 0;
+    state.putOutboxes(peer, outbox);
+    if (pending && !wasPending) {
+      shardTables.put(
+          ShardView.PENDING_PROJECTS, Key.of(peer).add(view.projectId()), view.projectId());
+    } else if (wasPending && !pending) {
+      shardTables.delete(ShardView.PENDING_PROJECTS, Key.of(peer).add(view.projectId()));
+    }
+  }
+
+  private void putState(LogState.Builder state) {
+    tables.put(LogView.STATE, Key.EMPTY, state.build());
+  }
+}

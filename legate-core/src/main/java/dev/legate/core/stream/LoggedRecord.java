@@ -1,0 +1,42 @@
+package dev.legate.core.stream;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.proto.LogEntry;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.StreamHead;
+import java.io.UncheckedIOException;
+
+/**
+ * A record at its position in the local log.
+ *
+ * @param encoded the bytes that the hash chain covers, which peers must receive unchanged
+ * @param transferBytes the size of the record, its payload and the files that the payload names
+ */
+public record LoggedRecord(
+    long position, ProjectRecord record, ByteString encoded, long transferBytes) {
+  static LoggedRecord fromEntry(LogEntry entry) {
+    try {
+      return new LoggedRecord(
+          entry.getPosition(),
+          ProjectRecord.parseFrom(entry.getEncodedRecord()),
+          entry.getEncodedRecord(),
+          entry.getTransferBytes());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Corrupt log entry: position=" + entry.getPosition(), e);
+    }
+  }
+
+  static ByteString computeHash(ByteString encodedRecord) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
+  }
+
+  /** Returns the head of the origin's stream after this record. */
+  public StreamHead computeHead() {
+    return StreamHead.newBuilder()
+        .setSequence(record.getSequence())
+        .setHash(computeHash(encoded))
+        .build();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.legate.core.stream;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SnapshotEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a project's shared tables to a site that cannot catch up from the log. */
+public final class ProjectSnapshots {
+  private ProjectSnapshots() {}
+
+  /**
+   * Reads the chunk after {@code previous}, or the first one. All chunks must come from the same
+   * consistent {@code view}.
+   */
+  public static ProjectSnapshotChunk readChunk(
+      ProjectView view, @Nullable ProjectSnapshotChunk previous, int maxBytes) {
+    LogState log = view.log().state();
+    ProjectSnapshotChunk.Builder chunk =
+        ProjectSnapshotChunk.newBuilder()
+            .setIndex(previous == null ? 0 : previous.getIndex() + 1)
+            .setApplied(log.getApplied())
+            .setLogicalTime(log.getLogicalTime())
+            .setLast(true);
+    byte[] startKey =
+        previous == null
+            ? Table.encodeBound(view.projectId(), 0)
+            : Bytes.concat(previous.getEntriesList().getLast().getKey().toByteArray(), new byte[1]);
+    AtomicLong byteCount = new AtomicLong();
+    view.tables()
+        .reader()
+        .scan(
+            startKey,
+            Table.encodeBound(view.projectId(), Table.FIRST_LOCAL_ID),
+            ScanOrder.ASCENDING,
+            (key, value) -> {
+              if (byteCount.addAndGet((long) key.length + value.length) > maxBytes
+                  && chunk.getEntriesCount() > 0) {
+                chunk.setLast(false);
+                return false;
+              }
+              chunk.addEntries(
+                  SnapshotEntry.newBuilder()
+                      .setKey(ByteString.copyFrom(key))
+                      .setValue(ByteString.copyFrom(value)));
+              return true;
+            });
+    return chunk.build();
+  }
+
+  /** Installs one chunk. The project does not exist at this site until the last one. */
+  public static void install(
+      WriteBuffer buffer, String site, long projectId, ProjectSnapshotChunk chunk) {
+    MutableTables tables = new MutableTables(buffer, projectId);
+    LogState log = new LogView(tables).state();
+    byte[] startKey = Table.encodeBound(projectId, 0);
+    byte[] endKey = Table.encodeBound(projectId, Table.FIRST_LOCAL_ID);
+    if (chunk.getIndex() == 0) {
+      if (!VersionVectors.covers(chunk.getApplied(), log.getApplied())) {
+        throw new RefusedException(
+            Code.CONFLICT, "the snapshot lacks records that %s has applied".formatted(site));
+      }
+      List<byte[]> staleKeys = new ArrayList<>();
+      buffer.scan(startKey, endKey, ScanOrder.ASCENDING, (key, _) -> staleKeys.add(key));
+      staleKeys.forEach(buffer::delete);
+    } else if (chunk.getIndex() != log.getNextSnapshotChunk()
+        || !chunk.getApplied().equals(log.getSnapshotVector())) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "snapshot chunk %d does not continue the installed chunks".formatted(chunk.getIndex()));
+    }
+    for (SnapshotEntry entry : chunk.getEntriesList()) {
+      byte[] key = entry.getKey().toByteArray();
+      checkInvariant(
+          Arrays.compareUnsigned(key, startKey) >= 0 && Arrays.compareUnsigned(key, endKey) < 0,
+          "a snapshot of project %d has a key outside its shared tables",
+          projectId);
+      buffer.put(key, entry.getValue().toByteArray());
+    }
+    if (!chunk.getLast()) {
+      tables.put(
+          LogView.STATE,
+          Key.EMPTY,
+          log.toBuilder()
+              .setNextSnapshotChunk(chunk.getIndex() + 1)
+              .setSnapshotVector(chunk.getApplied())
+              .build());
+      return;
+    }
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        log.toBuilder()
+            .clearNextSnapshotChunk()
+            .clearSnapshotVector()
+            .setApplied(chunk.getApplied())
+            .setLogicalTime(Math.max(log.getLogicalTime(), chunk.getLogicalTime()))
+            .build());
+    String primary = new ProjectView(tables, site).state().getPrimary();
+    new LogWriter(tables, site)
+        .acknowledge(
+            Acknowledge.newBuilder().setPeer(primary).setApplied(chunk.getApplied()).build());
+  }
+}

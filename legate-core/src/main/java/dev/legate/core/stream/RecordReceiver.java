@@ -1,0 +1,166 @@
+package dev.legate.core.stream;
+
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.ApplyRecord;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Membership;
+import dev.legate.core.site.Retirement;
+
+/**
+ * Applies one record from a peer. The cursor advances in the same commit as the record's effects,
+ * which turns at-least-once delivery into an exactly-once effect.
+ */
+public final class RecordReceiver {
+  private final ApplyRecord delivery;
+  private final ProjectRecord record;
+  private final ChangeContext context;
+  private final ProjectView view;
+
+  public RecordReceiver(MutableTables tables, String site, ApplyRecord delivery) {
+    this.delivery = delivery;
+    try {
+      this.record = ProjectRecord.parseFrom(delivery.getEncodedRecord());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(
+          "%s sent an undecodable record".formatted(delivery.getSender()), e);
+    }
+    this.context = new ChangeContext(tables, site, record);
+    this.view = context.view();
+  }
+
+  public ProjectRecord record() {
+    return record;
+  }
+
+  public boolean isDuplicate() {
+    view.log().requireRunning();
+    if (record.getSequence() > Retirement.getReceivedSequence(view, record.getOrigin())) {
+      return false;
+    }
+    view.log()
+        .findIndexEntry(record.getOrigin(), record.getSequence())
+        .ifPresent(applied ->
+            checkInvariant(
+                applied.getHash().equals(LoggedRecord.computeHash(delivery.getEncodedRecord())),
+                "%s was rolled back: it wrote two different records numbered %d",
+                record.getOrigin(),
+                record.getSequence()));
+    return true;
+  }
+
+  /** Refuses a record that cannot be applied yet, and faults on one that never can. */
+  public void requireApplicable() {
+    String origin = record.getOrigin();
+    if (record.getFormatVersion() > CommandContext.FORMAT_VERSION) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "the record has format version %d; upgrade %s, which reads up to %d"
+              .formatted(record.getFormatVersion(), view.site(), CommandContext.FORMAT_VERSION));
+    }
+    checkInvariant(
+        record.getProjectId() == view.projectId(),
+        "a record of project %d was sent to project %d",
+        record.getProjectId(),
+        view.projectId());
+    if (!isSenderAuthorized()) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "%s does not accept records of %s from %s"
+              .formatted(view.site(), origin, delivery.getSender()));
+    }
+    LogState log = view.log().state();
+    boolean dependenciesApplied =
+        record.getDependenciesMap().entrySet().stream()
+            .allMatch(dependency ->
+                VersionVectors.getSequence(log.getApplied(), dependency.getKey())
+                    >= dependency.getValue());
+    if (record.getSequence() != Retirement.getReceivedSequence(view, origin) + 1
+        || log.getNextSnapshotChunk() > 0
+        // A rescue writes a record of this site, which must wait for the end of a recovery.
+        || (isFromRetiredSite()
+            ? delivery.getRecovering() || !view.isPrimary()
+            : !dependenciesApplied)) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "record %d of %s arrived before records that it depends on"
+              .formatted(record.getSequence(), origin));
+    }
+  }
+
+  public boolean isFromRetiredSite() {
+    return view.findSite(record.getOrigin()).filter(SiteState::getRetired).isPresent();
+  }
+
+  public LoggedRecord apply(ObjectPayload payload) {
+    checkInvariant(
+        record
+            .getPreviousHash()
+            .equals(VersionVectors.getHead(view.log().getApplied(), record.getOrigin()).getHash()),
+        "%s was rolled back: its record %d breaks the hash chain",
+        record.getOrigin(),
+        record.getSequence());
+    try {
+      record.getChangesList().forEach(context::apply);
+    } catch (RefusedException e) {
+      // The origin has acknowledged the record, so a receiver has no right to refuse it.
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+    return new LogWriter(context.tables(), view.site())
+        .append(record, delivery.getEncodedRecord(), payload, delivery.getSender());
+  }
+
+  /** Returns whether the applied record may ask this site for a record of its own. */
+  public boolean needsResponse() {
+    return !delivery.getRecovering()
+        && view.findSite(view.site()).filter(site -> !site.getRetired()).isPresent()
+        && record.getChangesList().stream()
+            .anyMatch(change ->
+                view.isPrimary()
+                    ? isRelease(change)
+                    : change.hasLeaseRecalled() || change.hasSite());
+  }
+
+  /** Answers recalls and close requests in the commit that applies them, so none is forgotten. */
+  public void respond(CommandContext response) {
+    for (Change change : record.getChangesList()) {
+      if (change.hasLeaseRecalled() && change.getLeaseRecalled().getSite().equals(view.site())) {
+        Leases.release(response, change.getLeaseRecalled().getScope());
+      } else if (view.isPrimary()
+          && isRelease(change)
+          && !change.getLease().getScope().equals(Scopes.ofSite(record.getOrigin()))) {
+        Membership.grantRecalledSiteScope(response, change.getLease());
+      }
+    }
+    Membership.confirmClosed(response);
+  }
+
+  private boolean isRelease(Change change) {
+    return change.hasLease() && change.getLease().getSite().equals(view.state().getPrimary());
+  }
+
+  /** The primary takes a replica's records only from that replica, except during a recovery. */
+  private boolean isSenderAuthorized() {
+    if (delivery.getRecovering()) {
+      return true;
+    }
+    String primary = view.state().getPrimary();
+    return !record.getOrigin().equals(view.site())
+        && delivery
+            .getSender()
+            .equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
+  }
+}
