@@ -75,6 +75,15 @@ public final class RestClient {
     return send("GET", path, null).requireSuccess().json();
   }
 
+  /** Returns whether a GET of {@code path} succeeds. A transport failure counts as false. */
+  public boolean isAvailable(String path) {
+    try {
+      return send("GET", path, null).isSuccessful();
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
   /** Returns the concatenated pages of a list, following {@code Link} headers. */
   public ArrayNode getAllPages(String path) {
     ArrayNode items = JSON.createArrayNode();

@@ -1,0 +1,256 @@
+package dev.legate.cli.local;
+
+import com.google.common.base.Splitter;
+import dev.legate.cli.CommandException;
+import dev.legate.cli.LegateCommand;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.local.ClusterLayout.Node;
+import dev.legate.cli.local.network.NetworkConditions;
+import dev.legate.cli.local.network.Route;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Sites of node processes on this machine, joined by an emulated network. All of its state is in
+ * one directory, so any process can open and control it.
+ */
+public final class LocalCluster {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(4);
+  private static final List<String> COMMON_JVM_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Xmx1g");
+
+  /** How long the processes of a cluster live. */
+  public enum Lifetime {
+    /** Until {@link #stop}. They run a copy of the code, so that a rebuild cannot disturb them. */
+    DETACHED,
+    /** No longer than this JVM, whose class path they share. */
+    ATTACHED
+  }
+
+  private final ClusterDirectory directory;
+  private final ClusterLayout layout;
+
+  private LocalCluster(ClusterDirectory directory, ClusterLayout layout) {
+    this.directory = directory;
+    this.layout = layout;
+  }
+
+  public static boolean exists(Path path) {
+    return Files.exists(new ClusterDirectory(path).layoutFile());
+  }
+
+  /** Generates the certificates and the configuration of a new cluster, without starting it. */
+  public static LocalCluster create(Path path, ClusterSpec spec, OptionalInt basePort) {
+    ClusterDirectory directory = new ClusterDirectory(path);
+    int portCount = new ClusterLayout(spec, 0).portCount();
+    int seed = directory.root().toString().hashCode();
+    ClusterLayout layout =
+        new ClusterLayout(
+            spec, basePort.orElseGet(() -> PortAllocator.reserveRange(portCount, seed)));
+    requireFreePorts(layout);
+    new ClusterProvisioner(directory, layout).provision();
+    LocalFiles.writeJson(directory.conditionsFile(), NetworkConditions.defaults());
+    LocalFiles.writeJson(directory.layoutFile(), layout);
+    return new LocalCluster(directory, layout);
+  }
+
+  public static LocalCluster open(Path path) {
+    if (!exists(path)) {
+      throw new CommandException("No cluster in %s. Run 'legate local up'.".formatted(path));
+    }
+    ClusterDirectory directory = new ClusterDirectory(path);
+    return new LocalCluster(
+        directory, LocalFiles.readJson(directory.layoutFile(), ClusterLayout.class));
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public ClusterSpec getSpec() {
+    return layout.spec();
+  }
+
+  public ClusterDescriptor getDescriptor() {
+    return ClusterDescriptor.read(directory.descriptorFile());
+  }
+
+  ClusterLayout getLayout() {
+    return layout;
+  }
+
+  /** Starts whatever is not running, and returns once every site takes writes. */
+  public void start(Lifetime lifetime) {
+    ManagedProcess network = getNetworkProcess();
+    if (!network.isRunning() && listNodeProcesses().stream().noneMatch(ManagedProcess::isRunning)) {
+      requireFreePorts(layout);
+      recordClassPath(lifetime);
+    }
+    List<String> networkArguments = new ArrayList<>(List.of(directory.root().toString()));
+    if (lifetime == Lifetime.ATTACHED) {
+      networkArguments.add(String.valueOf(ProcessHandle.current().pid()));
+    }
+    startJvm(network, List.of("-XX:+UseSerialGC"), NetworkProcess.class, networkArguments);
+    List<Node> nodes =
+        layout.listNodes().stream()
+            .filter(node -> !layout.isSpare(node) || getNodeProcess(node.name()).hasEverStarted())
+            .toList();
+    nodes.forEach(node -> startNode(node.name()));
+
+    awaitStartup(network, () -> NetworkProcess.requestReload(layout.controlPort()));
+    String adminToken = getDescriptor().adminToken();
+    for (Node node : nodes) {
+      RestClient client =
+          new RestClient(ClusterLayout.toUrl(node.httpPort()), adminToken)
+              .withTimeout(Duration.ofSeconds(5));
+      awaitStartup(getNodeProcess(node.name()), () -> isTakingWrites(client));
+    }
+  }
+
+  /** Shuts down every process and keeps the data. */
+  public void stop() {
+    ManagedProcess.forEachConcurrently(listNodeProcesses(), ManagedProcess::stop);
+    getNetworkProcess().kill();
+  }
+
+  /** Kills every process and keeps the data. */
+  public void kill() {
+    ManagedProcess.forEachConcurrently(listNodeProcesses(), ManagedProcess::kill);
+    getNetworkProcess().kill();
+  }
+
+  public ManagedProcess getNodeProcess(String name) {
+    List<String> names = layout.listNodes().stream().map(Node::name).toList();
+    if (!names.contains(name)) {
+      throw new CommandException("No node is named '%s'. The nodes are %s.".formatted(name, names));
+    }
+    return new ManagedProcess(directory.nodeDirectory(name));
+  }
+
+  /** Returns once the process is running, without waiting for a quorum. */
+  public void startNode(String name) {
+    startJvm(
+        getNodeProcess(name),
+        layout.spec().jvmOptions(),
+        LegateCommand.class,
+        List.of("server", "--config", directory.configFile(name).toString()));
+  }
+
+  /** Kills a node and deletes its data, as if its disk had been replaced. */
+  public void wipeNode(String name) {
+    getNodeProcess(name).kill();
+    LocalFiles.deleteRecursively(directory.dataDirectory(name));
+  }
+
+  public NetworkConditions getNetworkConditions() {
+    return LocalFiles.readJson(directory.conditionsFile(), NetworkConditions.class);
+  }
+
+  /** Changes the network, and returns once the change applies. */
+  public synchronized void updateNetwork(UnaryOperator<NetworkConditions> change) {
+    LocalFiles.writeJson(directory.conditionsFile(), change.apply(getNetworkConditions()));
+    ManagedProcess network = getNetworkProcess();
+    if (network.isRunning() && !NetworkProcess.requestReload(layout.controlPort())) {
+      throw new CommandException(
+          "The network process is unresponsive. See " + network.getLogFile());
+    }
+  }
+
+  public void cutLink() {
+    updateNetwork(conditions -> conditions.block(listLinkRoutes()));
+  }
+
+  public void healLink() {
+    updateNetwork(conditions -> conditions.unblock(listLinkRoutes()));
+  }
+
+  ManagedProcess getNetworkProcess() {
+    return new ManagedProcess(directory.networkDirectory());
+  }
+
+  List<ManagedProcess> listNodeProcesses() {
+    return layout.listNodes().stream().map(node -> getNodeProcess(node.name())).toList();
+  }
+
+  private Set<Route> listLinkRoutes() {
+    return Route.between(layout.listSites(), layout.listSites());
+  }
+
+  private static void requireFreePorts(ClusterLayout layout) {
+    int lastPort = layout.basePort() + layout.portCount() - 1;
+    String requirement = "The cluster needs ports %d to %d".formatted(layout.basePort(), lastPort);
+    if (layout.basePort() < 1 || lastPort > 65_535) {
+      throw new CommandException(requirement + ", which are not all within 1 to 65535");
+    }
+    OptionalInt usedPort = PortAllocator.findUsedPort(layout.basePort(), layout.portCount());
+    if (usedPort.isPresent()) {
+      throw new CommandException(requirement + ", but cannot bind " + usedPort.getAsInt());
+    }
+  }
+
+  private void recordClassPath(Lifetime lifetime) {
+    LocalFiles.deleteRecursively(directory.libraryDirectory());
+    List<String> entries = new ArrayList<>();
+    Splitter splitter = Splitter.on(File.pathSeparator).omitEmptyStrings();
+    for (String entry : splitter.split(System.getProperty("java.class.path"))) {
+      Path path = Path.of(entry).toAbsolutePath();
+      if (lifetime == Lifetime.DETACHED && Files.exists(path)) {
+        Path copy = directory.libraryDirectory().resolve(entries.size() + "-" + path.getFileName());
+        LocalFiles.copyRecursively(path, copy);
+        path = copy;
+      }
+      entries.add(path.toString());
+    }
+    LocalFiles.writeJson(directory.classPathFile(), String.join(File.pathSeparator, entries));
+  }
+
+  private void startJvm(
+      ManagedProcess process, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
+    List<String> commandLine = new ArrayList<>(COMMON_JVM_OPTIONS);
+    commandLine.addAll(jvmOptions);
+    String classPath = LocalFiles.readJson(directory.classPathFile(), String.class);
+    commandLine.addAll(List.of("-cp", classPath, mainClass.getName()));
+    commandLine.addAll(arguments);
+    process.start(commandLine);
+  }
+
+  private boolean isTakingWrites(RestClient client) {
+    if (!client.isAvailable("/readyz") || !client.isAvailable("/api/v3/user")) {
+      return false;
+    }
+    try {
+      return !getNetworkConditions().blockedRoutes().isEmpty()
+          || client
+              .get("/api/legate/v1/status")
+              .path("peers")
+              .valueStream()
+              .allMatch(peer -> peer.path("connected").asBoolean());
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
+  private static void awaitStartup(ManagedProcess process, BooleanSupplier isReady) {
+    boolean isDecided =
+        Polling.waitUntil(STARTUP_TIMEOUT, () -> isReady.getAsBoolean() || !process.isRunning());
+    if (!isDecided || !process.isRunning()) {
+      String problem =
+          isDecided ? "exited" : "is not ready after %d s".formatted(STARTUP_TIMEOUT.toSeconds());
+      throw new CommandException(
+          "%s %s. The end of %s:%n%s"
+              .formatted(process.getName(), problem, process.getLogFile(), process.readLogTail()));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.legate.cli.local;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.legate.cli.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves port ranges for clusters that start at the same time.
+ *
+ * <p>A reservation is a byte-range lock on a shared file, held until this JVM exits. By then, the
+ * cluster's own listeners show that the range is in use.
+ */
+final class PortAllocator {
+  // Below the ephemeral ranges of Linux and macOS, so that no client socket takes a node's port.
+  private static final int FIRST_PORT = 20_000;
+  private static final int BLOCK_SIZE = 50;
+  private static final int BLOCK_COUNT = 220;
+
+  private static @Nullable FileChannel lockChannel;
+
+  private PortAllocator() {}
+
+  /** Returns the first of {@code portCount} free ports. One {@code seed} prefers one range. */
+  static synchronized int reserveRange(int portCount, int seed) {
+    for (int attempt = 0; attempt < BLOCK_COUNT; attempt++) {
+      int basePort = FIRST_PORT + Math.floorMod(seed + attempt, BLOCK_COUNT) * BLOCK_SIZE;
+      if (tryReserve(basePort, portCount)) {
+        return basePort;
+      }
+    }
+    throw new CommandException("No %d consecutive ports are free".formatted(portCount));
+  }
+
+  static OptionalInt findUsedPort(int basePort, int portCount) {
+    return IntStream.range(basePort, basePort + portCount)
+        .filter(port -> !isFree(port))
+        .findFirst();
+  }
+
+  private static boolean tryReserve(int basePort, int portCount) {
+    try {
+      if (lockChannel == null) {
+        String fileName = "legate-ports-%s.lock".formatted(System.getProperty("user.name"));
+        Path file = Path.of(System.getProperty("java.io.tmpdir"), fileName);
+        lockChannel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
+      }
+      FileLock lock = lockChannel.tryLock(basePort, portCount, /* shared= */ false);
+      if (lock != null && findUsedPort(basePort, portCount).isPresent()) {
+        lock.release();
+        return false;
+      }
+      return lock != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(ClusterLayout.toAddress(port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.legate.testing.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Splitter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PacketLineOut;
+
+/**
+ * A Git smart HTTP client for one repository that costs a small fraction of a {@code git} process.
+ * It is immutable, cheap to create and never retries a push. Packs are held in memory.
+ */
+public final class SmartHttpClient {
+  private static final String RECEIVE_PACK = "git-receive-pack";
+  private static final String UPLOAD_PACK = "git-upload-pack";
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final URI repositoryUrl;
+  private final String authorization;
+  private final Duration timeout;
+
+  /** Creates a client for {@code repositoryUrl}, such as {@code http://host/owner/name.git}. */
+  public SmartHttpClient(URI repositoryUrl, String login, String token) {
+    this(
+        repositoryUrl,
+        "Basic " + Base64.getEncoder().encodeToString((login + ":" + token).getBytes(UTF_8)),
+        DEFAULT_TIMEOUT);
+  }
+
+  private SmartHttpClient(URI repositoryUrl, String authorization, Duration timeout) {
+    this.repositoryUrl = repositoryUrl;
+    this.authorization = authorization;
+    this.timeout = timeout;
+  }
+
+  /** Returns a client whose requests throw {@link HttpTimeoutException} after {@code timeout}. */
+  public SmartHttpClient withTimeout(Duration timeout) {
+    return new SmartHttpClient(repositoryUrl, authorization, timeout);
+  }
+
+  /** Returns the refs that start with any of {@code prefixes}, or all refs if there is none. */
+  public Map<String, ObjectId> listRefs(String... prefixes) throws IOException {
+    List<String> arguments = Arrays.stream(prefixes).map(prefix -> "ref-prefix " + prefix).toList();
+    return parseRefs(sendCommand("ls-refs", arguments).readSection());
+  }
+
+  /** Returns the advertisement that stock Git downloads before each push. */
+  public Map<String, ObjectId> listRefsForPush() throws IOException {
+    PacketReader response = send(newRequest("/info/refs?service=" + RECEIVE_PACK));
+    response.readSection();
+    return parseRefs(response.readSection());
+  }
+
+  /** Sends one request, without reading the advertisement first. */
+  public PushReport push(RefCommand command, byte[] pack, String... pushOptions)
+      throws IOException {
+    return push(List.of(command), /* isAtomic= */ false, pack, List.of(pushOptions));
+  }
+
+  public PushReport push(
+      List<RefCommand> commands, boolean isAtomic, byte[] pack, List<String> pushOptions)
+      throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(pack.length + 512);
+    PacketLineOut packets = new PacketLineOut(body);
+    String capabilities =
+        "\0report-status side-band-64k"
+            + (isAtomic ? " atomic" : "")
+            + (pushOptions.isEmpty() ? "" : " push-options");
+    for (RefCommand command : commands) {
+      String line = command.oldId().name() + " " + command.newId().name() + " " + command.ref();
+      packets.writeString(body.size() == 0 ? line + capabilities : line);
+    }
+    packets.end();
+    if (!pushOptions.isEmpty()) {
+      writeSection(packets, pushOptions);
+    }
+    if (commands.stream().anyMatch(command -> !command.newId().equals(ObjectId.zeroId()))) {
+      body.write(pack);
+    }
+    return parseReport(commands, send(newServiceRequest(RECEIVE_PACK, body)));
+  }
+
+  /** Fetches what {@code wants} reach and {@code haves} do not, in one round trip. */
+  public FetchedPack fetch(Collection<ObjectId> wants, Collection<ObjectId> haves)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("ofs-delta", "no-progress"));
+    wants.forEach(id -> arguments.add("want " + id.name()));
+    haves.forEach(id -> arguments.add("have " + id.name()));
+    arguments.add("done");
+    PacketReader response = sendCommand("fetch", arguments);
+    response.skipPastLine("packfile");
+    return new FetchedPack(wants, response.readSideBands(new ByteArrayOutputStream()));
+  }
+
+  private static Map<String, ObjectId> parseRefs(List<String> lines) {
+    Map<String, ObjectId> refs = new HashMap<>();
+    for (String line : lines) {
+      List<String> fields = Splitter.on(' ').limit(3).splitToList(line.replace('\0', ' '));
+      refs.put(fields.get(1), ObjectId.fromString(fields.get(0)));
+    }
+    refs.remove("capabilities^{}");
+    return refs;
+  }
+
+  private static PushReport parseReport(List<RefCommand> commands, PacketReader response)
+      throws IOException {
+    ByteArrayOutputStream messages = new ByteArrayOutputStream();
+    List<String> lines = new PacketReader(response.readSideBands(messages)).readSection();
+    Set<String> reportedRefs = new HashSet<>();
+    Map<String, String> rejections = new HashMap<>();
+    for (String line : lines) {
+      List<String> fields = Splitter.on(' ').limit(3).splitToList(line);
+      reportedRefs.add(fields.get(1));
+      if (fields.get(0).equals("ng")) {
+        rejections.put(fields.get(1), fields.get(2));
+      }
+    }
+    if (!commands.stream().map(RefCommand::ref).allMatch(reportedRefs::contains)) {
+      throw new IOException("The report %s does not cover %s".formatted(lines, commands));
+    }
+    return new PushReport(rejections, messages.toString(UTF_8));
+  }
+
+  private PacketReader sendCommand(String command, List<String> arguments) throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    PacketLineOut packets = new PacketLineOut(body);
+    packets.writeString("command=" + command + "\n");
+    packets.writeDelim();
+    writeSection(packets, arguments);
+    return send(newServiceRequest(UPLOAD_PACK, body).header("Git-Protocol", "version=2"));
+  }
+
+  private static void writeSection(PacketLineOut packets, List<String> lines) throws IOException {
+    for (String line : lines) {
+      packets.writeString(line + "\n");
+    }
+    packets.end();
+  }
+
+  private HttpRequest.Builder newServiceRequest(String service, ByteArrayOutputStream body) {
+    return newRequest("/" + service)
+        .header("Content-Type", "application/x-" + service + "-request")
+        .header("Accept", "application/x-" + service + "-result")
+        .POST(BodyPublishers.ofByteArray(body.toByteArray()));
+  }
+
+  private HttpRequest.Builder newRequest(String path) {
+    return HttpRequest.newBuilder(URI.create(repositoryUrl + path))
+        .header("User-Agent", "git/legate-testing")
+        .header("Authorization", authorization);
+  }
+
+  private PacketReader send(HttpRequest.Builder request) throws IOException {
+    // HttpRequest's own timeout ends at the response headers, so it would miss a stalled body.
+    Future<HttpResponse<byte[]>> future =
+        HTTP.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> response = future.get(timeout.toMillis(), MILLISECONDS);
+      if (response.statusCode() != 200) {
+        throw new HttpStatusException(response.statusCode(), new String(response.body(), UTF_8));
+      }
+      return new PacketReader(response.body());
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (TimeoutException e) {
+      throw new HttpTimeoutException("No complete response within " + timeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } finally {
+      if (!future.isDone()) {
+        future.cancel(/* mayInterruptIfRunning= */ true);
+      }
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package dev.legate.testing.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.legate.cli.local.ClusterSpec;
+import dev.legate.cli.local.LocalCluster;
+import dev.legate.cli.local.LocalCluster.Lifetime;
+import dev.legate.cli.local.LocalFiles;
+import dev.legate.cli.local.ManagedProcess;
+import dev.legate.cli.local.network.NetworkConditions;
+import dev.legate.cli.local.network.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real node processes, with fault injection. Its processes end with this JVM. Closing
+ * it deletes the data and keeps the logs, in {@code target/clusters/ID/nodes/NAME/output.log}.
+ *
+ * {@snippet :
+ * TestCluster cluster = TestCluster.shared();
+ * TestUser user = cluster.createUser("asha");
+ * TestProject project = cluster.createProject(user);
+ * StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+ * git.commitFile("README.md", "Hello", "Add a README");
+ * git.run("push", "origin", "HEAD:refs/heads/bangalore/readme");
+ * cluster.awaitConvergence();
+ * }
+ */
+public final class TestCluster extends ClusterClient implements AutoCloseable {
+  private static @Nullable TestCluster sharedCluster;
+
+  private final LocalCluster local;
+
+  private TestCluster(LocalCluster local) {
+    super(local.getDescriptor());
+    this.local = local;
+  }
+
+  /**
+   * Returns this JVM's cluster of two sites with three nodes each, after undoing the faults of
+   * earlier tests. Call it once in each test, and do not close it.
+   */
+  public static synchronized TestCluster shared() {
+    if (sharedCluster == null) {
+      sharedCluster = builder().start();
+      Runtime.getRuntime().addShutdownHook(new Thread(sharedCluster::close));
+    } else {
+      sharedCluster.local.updateNetwork(_ -> builder().conditions);
+      sharedCluster.recoverFromFaults();
+    }
+    return sharedCluster;
+  }
+
+  /** Configures a dedicated cluster. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  public LocalCluster local() {
+    return local;
+  }
+
+  /** Returns the process of {@code node}, to kill, stop, pause or resume it, or to read its log. */
+  public ManagedProcess process(TestNode node) {
+    return local.getNodeProcess(node.name());
+  }
+
+  /** Starts the process of {@code node}; {@link #awaitReady} waits for its recovery. */
+  public void startNode(TestNode node) {
+    local.startNode(node.name());
+  }
+
+  /** Kills {@code node} and deletes its data. */
+  public void wipeNode(TestNode node) {
+    local.wipeNode(node.name());
+  }
+
+  /** Copies the data of the stopped {@code node}, for {@link #rollBackDisk}. */
+  public void saveDisk(TestNode node) {
+    checkState(!process(node).isRunning(), "%s is running", node.name());
+    LocalFiles.deleteRecursively(getSavedDisk(node));
+    LocalFiles.copyRecursively(node.dataDirectory(), getSavedDisk(node));
+  }
+
+  /** Kills {@code node} and replaces its data with the copy from {@link #saveDisk}. */
+  public void rollBackDisk(TestNode node) {
+    wipeNode(node);
+    LocalFiles.copyRecursively(getSavedDisk(node), node.dataDirectory());
+  }
+
+  /** Sends SIGKILL to all nodes of {@code site} at once. */
+  public void killSite(TestSite site) {
+    ManagedProcess.forEachConcurrently(
+        site.nodes().stream().map(this::process).toList(), ManagedProcess::kill);
+  }
+
+  /** Starts all nodes of {@code site} and waits until they are ready. */
+  public void startSite(TestSite site) {
+    site.nodes().forEach(this::startNode);
+    site.nodes().forEach(this::awaitReady);
+  }
+
+  /** Silently blocks all traffic between sites. They notice only when heartbeats time out. */
+  public void cutLink() {
+    local.cutLink();
+  }
+
+  /** Cuts the link and waits until every ready node reports its peers as disconnected. */
+  public void cutLinkAndAwaitDetection() {
+    cutLink();
+    awaitOnReadyNodes(
+        admin(),
+        "/api/legate/v1/status",
+        status -> !status.findValuesAsText("connected").contains("true"));
+  }
+
+  public void cutLinkOneWay(TestSite source, TestSite destination) {
+    Route route = new Route(source.name(), destination.name());
+    local.updateNetwork(conditions -> conditions.block(Set.of(route)));
+  }
+
+  public void healLink() {
+    local.healLink();
+  }
+
+  public void setRoundTripTime(Duration roundTripTime) {
+    local.updateNetwork(conditions -> conditions.withRoundTripTime(roundTripTime));
+  }
+
+  public void setBandwidth(long bitsPerSecond) {
+    local.updateNetwork(conditions -> conditions.withBandwidth(bitsPerSecond));
+  }
+
+  /** Cuts {@code node} off from the rest of its site. Clients and other sites still reach it. */
+  public void isolateNode(TestNode node) {
+    checkState(local.getSpec().isPartitionable(), "The cluster was built without partitionable()");
+    local.updateNetwork(conditions -> conditions.block(listSiteRoutes(node)));
+  }
+
+  public void reconnectNode(TestNode node) {
+    local.updateNetwork(conditions -> conditions.unblock(listSiteRoutes(node)));
+  }
+
+  /** Heals the network, resumes and starts every node, and waits until all take writes. */
+  public void recoverFromFaults() {
+    local.updateNetwork(NetworkConditions::unblockAll);
+    nodes().stream()
+        .map(this::process)
+        .filter(ManagedProcess::isPaused)
+        .forEach(ManagedProcess::resume);
+    local.start(Lifetime.ATTACHED);
+  }
+
+  @Override
+  public void close() {
+    local.kill();
+    for (TestNode node : nodes()) {
+      LocalFiles.deleteRecursively(node.dataDirectory());
+      LocalFiles.deleteRecursively(getSavedDisk(node));
+    }
+  }
+
+  private Set<Route> listSiteRoutes(TestNode node) {
+    List<String> siteNodes = site(node.site()).nodes().stream().map(TestNode::name).toList();
+    return Route.between(List.of(node.name()), siteNodes);
+  }
+
+  private static Path getSavedDisk(TestNode node) {
+    return node.dataDirectory().resolveSibling("saved-data");
+  }
+
+  /** Defaults to frankfurt and bangalore with three nodes each, 10 ms apart. */
+  public static final class Builder {
+    private final Map<String, Object> configOverrides = new LinkedHashMap<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private List<String> sites = List.of("frankfurt", "bangalore");
+    private List<String> spareSites = List.of();
+    private int nodeCount = 3;
+    private int spareNodeCount;
+    private boolean isPartitionable;
+    private List<String> jvmTuning = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+    private Path parentDirectory = Path.of("target", "clusters");
+    private NetworkConditions conditions =
+        new NetworkConditions(
+            Duration.ofMillis(10), NetworkConditions.UNLIMITED_BANDWIDTH, Set.of());
+
+    private Builder() {}
+
+    /** Sets the site names. The first is the primary. */
+    public Builder sites(String... names) {
+      sites = List.of(names);
+      return this;
+    }
+
+    public Builder nodesPerSite(int count) {
+      nodeCount = count;
+      return this;
+    }
+
+    /** Adds sites that are configured, but neither started nor joined. */
+    public Builder spareSites(String... names) {
+      spareSites = List.of(names);
+      return this;
+    }
+
+    /** Appends nodes to each site that are configured, but neither started nor members. */
+    public Builder spareNodesPerSite(int count) {
+      spareNodeCount = count;
+      return this;
+    }
+
+    /** Enables {@link #isolateNode}, at the cost of a proxy between the nodes of a site. */
+    public Builder partitionable() {
+      isPartitionable = true;
+      return this;
+    }
+
+    public Builder roundTripTime(Duration roundTripTime) {
+      conditions = conditions.withRoundTripTime(roundTripTime);
+      return this;
+    }
+
+    public Builder bandwidth(long bitsPerSecond) {
+      conditions = conditions.withBandwidth(bitsPerSecond);
+      return this;
+    }
+
+    /** Sets a dotted configuration key, on all nodes or on those of a {@code SITE:} prefix. */
+    public Builder config(String key, Object value) {
+      configOverrides.put(key, value);
+      return this;
+    }
+
+    public Builder jvmOptions(String... options) {
+      jvmOptions.addAll(List.of(options));
+      return this;
+    }
+
+    /** Uses the optimizing compiler and the default collector, as a benchmark must. */
+    public Builder productionJvm() {
+      jvmTuning = List.of();
+      return this;
+    }
+
+    public Builder parentDirectory(Path directory) {
+      parentDirectory = directory;
+      return this;
+    }
+
+    /** Returns once every site takes writes. */
+    public TestCluster start() {
+      ClusterSpec spec =
+          new ClusterSpec(
+              sites,
+              nodeCount,
+              spareNodeCount,
+              spareSites,
+              isPartitionable,
+              configOverrides,
+              Stream.concat(jvmTuning.stream(), jvmOptions.stream()).toList());
+      TestCluster cluster =
+          new TestCluster(LocalCluster.create(createDirectory(), spec, OptionalInt.empty()));
+      try {
+        cluster.local.updateNetwork(_ -> conditions);
+        cluster.local.start(Lifetime.ATTACHED);
+        return cluster;
+      } catch (RuntimeException e) {
+        cluster.close();
+        throw e;
+      }
+    }
+
+    private Path createDirectory() {
+      try {
+        return Files.createTempDirectory(Files.createDirectories(parentDirectory), null);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
