@@ -1,5 +1,7 @@
 package dev.legate.cli;
 
+import dev.legate.cli.catalog.ProjectCommand;
+import dev.legate.cli.catalog.UserCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -16,6 +18,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ProjectCommand.class,
+      UserCommand.class,
       HelpCommand.class,
     })
 public final class LegateCommand {

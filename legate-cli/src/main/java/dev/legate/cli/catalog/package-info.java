@@ -1,0 +1,2 @@
+/** The {@code legate user} and {@code legate project} commands. */
+package dev.legate.cli.catalog;
