@@ -1,0 +1,52 @@
+package dev.legate.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * Tunables of replication inside a site.
+ *
+ * @param electionTimeout silence after which a follower may stand for election; the actual delay is
+ *     random, up to twice as long
+ * @param requestTimeout how long a read or a write waits for a shard's majority
+ * @param maxCatalogStaleness age of the local catalog beyond which a node refuses to use it, and so
+ *     the longest time for which a credential revoked at this site can still work
+ * @param maxQueuedBytes commands waiting on one node for one shard, beyond which writes are refused
+ * @param raftLogRetentionBytes log that each shard keeps for replicas that fall behind
+ * @param payloadRetention how long a delivered record keeps its objects pinned and its request ID
+ * @param recordRetention how long a delivered record stays in its project's log
+ */
+public record ClusterConfig(
+    Duration electionTimeout,
+    Duration requestTimeout,
+    Duration maxCatalogStaleness,
+    long maxQueuedBytes,
+    long raftLogRetentionBytes,
+    Duration payloadRetention,
+    Duration recordRetention) {
+  public ClusterConfig {
+    checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
+    checkAtLeast("requestTimeout", requestTimeout, electionTimeout.multipliedBy(4));
+    checkAtLeast("maxCatalogStaleness", maxCatalogStaleness, Duration.ofSeconds(1));
+    checkAtLeast("maxQueuedBytes", maxQueuedBytes, 2L * SiteCluster.MAX_COMMAND_BYTES);
+    checkAtLeast("raftLogRetentionBytes", raftLogRetentionBytes, 64L << 10);
+    checkAtLeast("payloadRetention", payloadRetention, Duration.ofSeconds(1));
+    checkAtLeast("recordRetention", recordRetention, payloadRetention);
+  }
+
+  public static ClusterConfig defaults() {
+    return new ClusterConfig(
+        Duration.ofMillis(200),
+        Duration.ofSeconds(10),
+        Duration.ofSeconds(5),
+        64L << 20,
+        64L << 20,
+        Duration.ofDays(7),
+        Duration.ofDays(400));
+  }
+
+  private static <T extends Comparable<T>> void checkAtLeast(String name, T value, T minimum) {
+    checkArgument(value.compareTo(minimum) >= 0, "%s=%s must be at least %s", name, value, minimum);
+  }
+}

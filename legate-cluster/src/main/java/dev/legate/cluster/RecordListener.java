@@ -1,0 +1,15 @@
+package dev.legate.cluster;
+
+import dev.legate.core.stream.LoggedRecord;
+import java.util.List;
+
+/** Observes commits on every replica of a shard, and commits to the catalog on every node. */
+@FunctionalInterface
+public interface RecordListener {
+  /**
+   * Reports the records that one command appended, once reads see them. Runs on the thread that
+   * applies the log, so it must not block. It is a hint to read the project's log: a restart
+   * repeats calls, and catching up from a snapshot skips them.
+   */
+  void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records);
+}

@@ -1,0 +1,42 @@
+package dev.legate.cluster;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.ShardSnapshot;
+import dev.legate.storage.ShardStore;
+
+/** One shard at one commit. It pins a database snapshot until it is closed. */
+public final class ShardHandle implements AutoCloseable {
+  private final String site;
+  private final ShardStore store;
+  private final ShardSnapshot snapshot;
+
+  public ShardHandle(String site, ShardStore store) {
+    this.site = site;
+    this.store = store;
+    this.snapshot = store.openSnapshot();
+  }
+
+  public KeyValueReader reader() {
+    return snapshot.reader();
+  }
+
+  public ShardView view() {
+    return new ShardView(reader());
+  }
+
+  public ProjectView project(long projectId) {
+    return new ProjectView(reader(), site, projectId);
+  }
+
+  public ProjectObjects objects(long projectId) {
+    return store.objects(projectId);
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+}

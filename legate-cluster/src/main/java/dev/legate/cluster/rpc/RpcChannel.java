@@ -1,0 +1,113 @@
+package dev.legate.cluster.rpc;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.Message;
+import dev.legate.cluster.tls.NodeIdentity;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.time.Duration;
+
+/** One multiplexed TCP connection to one node, opened on first use and after each failure. */
+public final class RpcChannel {
+  /** Keeps a link with a round trip of 200 ms busy at about 300 Mbit/s for each connection. */
+  static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+
+  private static final int MAX_TRAILER_BYTES = 1 << 20;
+  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final NodeIdentity peer;
+  private final NettyChannelBuilder builder;
+  private volatile ManagedChannel channel;
+  private volatile long lastReconnectNanos = System.nanoTime();
+
+  RpcChannel(NodeIdentity peer, String host, int port, ChannelCredentials credentials) {
+    this.peer = peer;
+    builder =
+        NettyChannelBuilder.forAddress(host, port, credentials)
+            .overrideAuthority(peer.toDnsName())
+            .directExecutor()
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
+            .maxInboundMetadataSize(MAX_TRAILER_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(10, SECONDS)
+            .keepAliveTimeout(20, SECONDS)
+            .keepAliveWithoutCalls(true);
+    channel = builder.build();
+  }
+
+  public NodeIdentity peer() {
+    return peer;
+  }
+
+  /**
+   * Calls a unary method.
+   *
+   * @throws RefusedException if the handler threw it
+   * @throws RpcException on any other failure, or after {@code timeout}
+   */
+  public <Q extends Message, R extends Message> R call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
+    try (CallerStream<Q, R> stream =
+        startCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout))) {
+      stream.writeMessage(request);
+      stream.finishSending();
+      // The deadline expires first, and reports whether the request was sent.
+      Duration receiveTimeout = timeout.plusSeconds(1);
+      R response = stream.receive(receiveTimeout);
+      if (response == null || stream.receive(receiveTimeout) != null) {
+        throw stream.toException(Status.INTERNAL.withDescription("expected one response"), true);
+      }
+      return response;
+    }
+  }
+
+  /** Starts a streaming call, which the caller must close. */
+  public <Q extends Message, R extends Message> RpcStream<Q, R> openStream(RpcMethod<Q, R> method) {
+    return startCall(method, CallOptions.DEFAULT);
+  }
+
+  /** Returns whether the connection is established, and starts to establish it if not. */
+  public boolean checkConnected() {
+    skipBackoff();
+    return channel.getState(true) == ConnectivityState.READY;
+  }
+
+  /** Fails all calls in progress and drops the connection, for a link that has gone silent. */
+  public synchronized void reconnect() {
+    ManagedChannel previous = channel;
+    if (!previous.isShutdown()) {
+      channel = builder.build();
+      previous.shutdownNow();
+    }
+  }
+
+  synchronized void close() {
+    channel.shutdownNow();
+  }
+
+  private <Q extends Message, R extends Message> CallerStream<Q, R> startCall(
+      RpcMethod<Q, R> method, CallOptions options) {
+    skipBackoff();
+    CallerStream<Q, R> stream =
+        new CallerStream<>(channel, method.descriptor(), options, peer.node());
+    stream.start();
+    return stream;
+  }
+
+  /** gRPC would wait up to two minutes before it dials a node that has been down. */
+  private void skipBackoff() {
+    long now = System.nanoTime();
+    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
+        && now - lastReconnectNanos > RECONNECT_INTERVAL_NANOS) {
+      lastReconnectNanos = now;
+      reconnect();
+    }
+  }
+}

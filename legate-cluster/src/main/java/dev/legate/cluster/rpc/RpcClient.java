@@ -1,0 +1,48 @@
+package dev.legate.cluster.rpc;
+
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.tls.TlsFiles;
+import io.grpc.ChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The node's outgoing connections, to nodes of any site. */
+public final class RpcClient implements AutoCloseable {
+  private record ChannelKey(NodeIdentity peer, String host, int port, String purpose) {}
+
+  private final ChannelCredentials credentials;
+  private final Map<ChannelKey, RpcChannel> channels = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  public RpcClient(TlsFiles tls) throws IOException {
+    credentials =
+        TlsChannelCredentials.newBuilder()
+            .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
+            .trustManager(tls.authority().toFile())
+            .build();
+  }
+
+  /**
+   * Returns the shared channel to {@code host:port}, where the server must prove to be {@code
+   * peer}. Each {@code purpose} has its own TCP connection, so that bulk data cannot delay other
+   * calls.
+   */
+  public RpcChannel getChannel(NodeIdentity peer, String host, int port, String purpose) {
+    RpcChannel channel =
+        channels.computeIfAbsent(
+            new ChannelKey(peer, host, port, purpose),
+            _ -> new RpcChannel(peer, host, port, credentials));
+    if (closed) {
+      channel.close();
+    }
+    return channel;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    channels.values().forEach(RpcChannel::close);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.legate.cluster.rpc;
+
+import org.jspecify.annotations.Nullable;
+
+/** A call failed, timed out or was cancelled. */
+public final class RpcException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final boolean possiblyDelivered;
+
+  RpcException(String message, boolean possiblyDelivered, @Nullable Throwable cause) {
+    super(message, cause);
+    this.possiblyDelivered = possiblyDelivered;
+  }
+
+  /** Returns false only if the request never left this node, and so can have no effect. */
+  public boolean isPossiblyDelivered() {
+    return possiblyDelivered;
+  }
+}

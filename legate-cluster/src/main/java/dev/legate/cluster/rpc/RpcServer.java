@@ -1,0 +1,172 @@
+package dev.legate.cluster.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.Message;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import io.grpc.Grpc;
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves {@link RpcMethod}s on the node's RPC port. Each call runs on its own virtual thread. A
+ * {@link RefusedException} from a handler is rethrown at the caller; any other exception reaches it
+ * as an {@link RpcException}.
+ */
+public final class RpcServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RpcServer.class);
+  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  // The caller's deadline normally ends a stalled unary call long before this.
+  private static final Duration UNARY_TRANSFER_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Answers one request. */
+  @FunctionalInterface
+  public interface UnaryHandler<Q, R> {
+    R handle(NodeIdentity caller, Q request) throws IOException, InterruptedException;
+  }
+
+  /** Serves one streaming call, which completes when the handler returns. */
+  @FunctionalInterface
+  public interface StreamHandler<Q, R> {
+    void handle(NodeIdentity caller, RpcStream<R, Q> stream)
+        throws IOException, InterruptedException;
+  }
+
+  private final String site;
+  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Server server;
+
+  public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
+    this.site = site;
+    ServerCredentials credentials =
+        TlsServerCredentials.newBuilder()
+            .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
+            .trustManager(tls.authority().toFile())
+            .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+            .build();
+    server =
+        NettyServerBuilder.forAddress(bindAddress, credentials)
+            .directExecutor()
+            .fallbackHandlerRegistry(new MethodRegistry())
+            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .flowControlWindow(RpcChannel.FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(30, SECONDS)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .build();
+  }
+
+  public <Q extends Message, R extends Message> void register(
+      RpcMethod<Q, R> method, UnaryHandler<Q, R> handler) {
+    registerStream(
+        method,
+        (caller, stream) -> {
+          Q request = requireNonNull(stream.receive(UNARY_TRANSFER_TIMEOUT), "request");
+          stream.send(handler.handle(caller, request), UNARY_TRANSFER_TIMEOUT);
+        });
+  }
+
+  public <Q extends Message, R extends Message> void registerStream(
+      RpcMethod<Q, R> method, StreamHandler<Q, R> handler) {
+    ServerMethodDefinition<Q, R> definition =
+        ServerMethodDefinition.create(
+            method.descriptor(), (call, headers) -> startCall(method, handler, call));
+    checkState(
+        methods.putIfAbsent(method.name(), definition) == null,
+        "Method %s is already registered",
+        method.name());
+  }
+
+  public void start() throws IOException {
+    server.start();
+  }
+
+  /** Returns the bound port of a started server. */
+  public int getPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.shutdownNow().awaitTermination(5, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <Q extends Message, R extends Message> ServerCall.Listener<Q> startCall(
+      RpcMethod<Q, R> method, StreamHandler<Q, R> handler, ServerCall<Q, R> call) {
+    NodeIdentity caller;
+    try {
+      caller =
+          NodeIdentity.ofPeer(
+              requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+    } catch (SSLPeerUnverifiedException e) {
+      return rejectCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
+    }
+    if (!method.otherSitesAllowed() && !caller.site().equals(site)) {
+      return rejectCall(
+          call, Status.PERMISSION_DENIED.withDescription("only for nodes of site " + site));
+    }
+    HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
+    ServerCall.Listener<Q> listener = stream.start();
+    Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
+    return listener;
+  }
+
+  private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Status status) {
+    call.close(status, new Metadata());
+    return new ServerCall.Listener<>() {};
+  }
+
+  private static <Q, R> void runHandler(
+      StreamHandler<Q, R> handler, NodeIdentity caller, HandlerStream<Q, R> stream) {
+    try {
+      handler.handle(caller, stream);
+      stream.finishSending();
+    } catch (RefusedException e) {
+      Metadata trailers = new Metadata();
+      trailers.put(BlockingStream.REFUSAL_TRAILER, e.getRefusal());
+      stream.abort(Status.FAILED_PRECONDITION, trailers);
+    } catch (RpcException | OutcomeUnknownException | InterruptedException e) {
+      logger.debug("Call from {} did not complete", caller.node(), e);
+      stream.abort(Status.ABORTED.withDescription(e.getMessage()), new Metadata());
+    } catch (IOException | RuntimeException e) {
+      logger.warn("Call from {} failed", caller.node(), e);
+      stream.abort(Status.INTERNAL.withDescription(e.toString()), new Metadata());
+    } finally {
+      stream.close();
+    }
+  }
+
+  private final class MethodRegistry extends HandlerRegistry {
+    @Override
+    public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
+        String methodName, @Nullable String authority) {
+      return methods.get(methodName);
+    }
+  }
+}

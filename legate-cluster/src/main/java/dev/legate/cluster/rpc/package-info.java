@@ -1,0 +1,2 @@
+/** Blocking gRPC calls and streams between nodes, authenticated by mutual TLS. */
+package dev.legate.cluster.rpc;

@@ -1,0 +1,2 @@
+/** Certificates and the node identities that they prove. */
+package dev.legate.cluster.tls;
