@@ -2,6 +2,7 @@ package dev.legate.cli;
 
 import dev.legate.cli.catalog.ProjectCommand;
 import dev.legate.cli.catalog.UserCommand;
+import dev.legate.cli.local.LocalCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ProjectCommand.class,
       UserCommand.class,
+      LocalCommand.class,
       HelpCommand.class,
     })
 public final class LegateCommand {

@@ -39,6 +39,10 @@ public record ClusterDirectory(Path root) {
     return root.resolve("admin-token");
   }
 
+  Path demoTokensFile() {
+    return root.resolve("demo-tokens.json");
+  }
+
   Path layoutFile() {
     return root.resolve("layout.json");
   }

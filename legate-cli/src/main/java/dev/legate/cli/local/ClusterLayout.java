@@ -2,6 +2,7 @@ package dev.legate.cli.local;
 
 import dev.legate.cli.local.network.LinkProxy;
 import dev.legate.cli.local.network.Route;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ record ClusterLayout(ClusterSpec spec, int basePort) {
   }
 
   static InetSocketAddress toAddress(int port) {
-    return new InetSocketAddress(LOOPBACK, port);
+    return new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port);
   }
 
   String primarySite() {
