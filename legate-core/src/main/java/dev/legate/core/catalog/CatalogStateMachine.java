@@ -2,14 +2,62 @@ package dev.legate.core.catalog;
 
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Refusal.Code;
 
 /** Evaluates catalog commands at the primary and applies catalog changes at every site. */
 public final class CatalogStateMachine {
   private CatalogStateMachine() {}
 
-  public static void handle(CommandContext context, CatalogCommand command) {}
+  public static void handle(CommandContext context, CatalogCommand command) {
+    if (context.view().projectId() != ProjectView.CATALOG_ID) {
+      throw new RefusedException(
+          Code.INVALID, "catalog command for projectId=" + context.view().projectId());
+    }
+    CatalogTransaction transaction = new CatalogTransaction(context);
+    requireCurrentActor(transaction.catalog(), context.actor());
+    AccountHandler accounts = new AccountHandler(transaction);
+    TeamHandler teams = new TeamHandler(transaction);
+    ProjectHandler projects = new ProjectHandler(transaction);
+    switch (command.getKindCase()) {
+      case CREATE_FIRST_ADMIN -> accounts.createFirstAdmin(command.getCreateFirstAdmin());
+      case CREATE_USER -> accounts.createUser(command.getCreateUser());
+      case CREATE_ORGANIZATION -> accounts.createOrganization(command.getCreateOrganization());
+      case UPDATE_ACCOUNT -> accounts.updateAccount(command.getUpdateAccount());
+      case CREATE_TOKEN -> accounts.createToken(command.getCreateToken());
+      case DELETE_TOKEN -> accounts.deleteToken(command.getDeleteToken());
+      case ADD_SSH_KEY -> accounts.addSshKey(command.getAddSshKey());
+      case DELETE_SSH_KEY -> accounts.deleteSshKey(command.getDeleteSshKey());
+      case CREATE_TEAM -> teams.createTeam(command.getCreateTeam());
+      case UPDATE_TEAM -> teams.updateTeam(command.getUpdateTeam());
+      case DELETE_TEAM -> teams.deleteTeam(command.getDeleteTeam());
+      case PUT_MEMBERSHIP -> teams.putMembership(command.getPutMembership());
+      case DELETE_MEMBERSHIP -> teams.deleteMembership(command.getDeleteMembership());
+      case CREATE_PROJECT -> projects.createProject(command.getCreateProject());
+      case UPDATE_PROJECT -> projects.updateProject(command.getUpdateProject());
+      case PUT_GRANT -> projects.putGrant(command.getPutGrant());
+      case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "unknown catalog command");
+    }
+  }
 
-  public static void apply(ChangeContext context, CatalogChange change) {}
+  public static void apply(ChangeContext context, CatalogChange change) {
+    new CatalogWriter(context).apply(change);
+  }
+
+  /** The caller authorized the command from a copy that may predate a suspension or a demotion. */
+  private static void requireCurrentActor(CatalogView catalog, Actor actor) {
+    boolean revoked =
+        catalog
+            .findAccount(actor.getUserId())
+            .filter(user -> user.getSuspended() || (actor.getAdmin() && !user.getSiteAdmin()))
+            .isPresent();
+    if (revoked) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s has been suspended or demoted".formatted(actor.getLogin()));
+    }
+  }
 }

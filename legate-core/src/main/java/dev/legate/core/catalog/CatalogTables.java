@@ -1,0 +1,67 @@
+package dev.legate.core.catalog;
+
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SshKey;
+import dev.legate.core.proto.Team;
+
+/**
+ * The catalog's stored format. An index that the push path reads holds the whole entity, which
+ * saves a second lookup.
+ */
+final class CatalogTables {
+  static final Table<Account> ACCOUNTS = Table.ofMessages(0x40, Account.parser());
+  static final Table<Long> ACCOUNT_IDS_BY_LOGIN = Table.ofLongs(0x41);
+
+  /** Keyed by (address, user ID). */
+  static final Table<Long> USER_IDS_BY_EMAIL = Table.ofLongs(0x42);
+
+  static final Table<Long> USER_IDS_BY_EXTERNAL_ID = Table.ofLongs(0x43);
+  static final Table<Long> ACTIVE_SITE_ADMIN_IDS = Table.ofLongs(0x44);
+  static final Table<AccessToken> TOKENS_BY_HASH = Table.ofMessages(0x45, AccessToken.parser());
+  static final Table<AccessToken> TOKENS_BY_USER = Table.ofMessages(0x46, AccessToken.parser());
+  static final Table<SshKey> KEYS_BY_FINGERPRINT = Table.ofMessages(0x47, SshKey.parser());
+  static final Table<SshKey> KEYS_BY_USER = Table.ofMessages(0x48, SshKey.parser());
+  static final Table<Team> TEAMS = Table.ofMessages(0x49, Team.parser());
+
+  /** Keyed by (organization ID, slug). */
+  static final Table<Team> TEAMS_BY_SLUG = Table.ofMessages(0x4a, Team.parser());
+
+  /** Keyed by (user ID, organization ID, team ID). */
+  static final Table<Membership> MEMBERSHIPS_BY_USER = Table.ofMessages(0x4b, Membership.parser());
+
+  /** Keyed by (organization ID, team ID, user ID). */
+  static final Table<Membership> MEMBERSHIPS_BY_GROUP = Table.ofMessages(0x4c, Membership.parser());
+
+  /** The only table that holds deleted projects. */
+  static final Table<Project> PROJECTS = Table.ofMessages(0x4d, Project.parser());
+
+  static final Table<Project> PROJECTS_BY_NAME = Table.ofMessages(0x4e, Project.parser());
+  static final Table<Project> INTERNAL_PROJECTS_BY_NAME = Table.ofMessages(0x4f, Project.parser());
+  static final Table<Project> CLOSING_PROJECTS = Table.ofMessages(0x50, Project.parser());
+  static final Table<Grant> GRANTS_BY_PROJECT = Table.ofMessages(0x51, Grant.parser());
+  static final Table<Grant> GRANTS_BY_GRANTEE = Table.ofMessages(0x52, Grant.parser());
+
+  /** Keyed by (user or team ID, catalog version, resource ID). */
+  static final Table<Revocation> REVOCATIONS = Table.ofMessages(0x53, Revocation.parser());
+
+  private CatalogTables() {}
+
+  static Key createNameKey(String name) {
+    return Key.of(CatalogNames.normalize(name));
+  }
+
+  static Key createProjectKey(String ownerLogin, String name) {
+    return createNameKey(ownerLogin).add(CatalogNames.normalize(name));
+  }
+
+  static Key createProjectKey(Project project) {
+    return createProjectKey(project.getOwnerLogin(), project.getName());
+  }
+}

@@ -1,0 +1,268 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.catalog.CatalogTables.createNameKey;
+import static dev.legate.core.catalog.CatalogTables.createProjectKey;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SshKey;
+import dev.legate.core.proto.Team;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads the catalog. A {@code require} method refuses with {@code NOT_FOUND}. A {@code stream}
+ * method reads in batches, as far as the stream is consumed.
+ */
+public final class CatalogView {
+  private static final int BATCH_SIZE = 256;
+
+  private final ProjectView view;
+  private final Tables tables;
+
+  public CatalogView(ProjectView view) {
+    this.view = view;
+    this.tables = view.tables();
+  }
+
+  /** Returns the sequence number of the last applied record of the primary. */
+  public long getVersion() {
+    return view.log().getAppliedSequence(view.state().getPrimary());
+  }
+
+  public boolean isEmpty() {
+    return tables.findFirst(CatalogTables.ACCOUNTS, Key.EMPTY, ScanOrder.ASCENDING).isEmpty();
+  }
+
+  public Optional<Account> findAccount(long id) {
+    return tables.find(CatalogTables.ACCOUNTS, Key.of(id));
+  }
+
+  public Optional<Account> findAccount(String login) {
+    return tables
+        .find(CatalogTables.ACCOUNT_IDS_BY_LOGIN, createNameKey(login))
+        .flatMap(this::findAccount);
+  }
+
+  public Optional<Account> findUser(String login) {
+    return findAccount(login).filter(account -> account.getType() == Account.Type.USER);
+  }
+
+  /** Returns the user with this address, unless several users share it. */
+  public Optional<Account> findUserByEmail(String email) {
+    List<Long> ids = tables.list(CatalogTables.USER_IDS_BY_EMAIL, createNameKey(email));
+    return ids.size() == 1 ? findAccount(ids.getFirst()) : Optional.empty();
+  }
+
+  public Optional<Account> findUserByExternalId(String externalId) {
+    return tables
+        .find(CatalogTables.USER_IDS_BY_EXTERNAL_ID, Key.of(externalId))
+        .flatMap(this::findAccount);
+  }
+
+  public Account requireAccount(long id) {
+    return requireFound(findAccount(id), "account", id);
+  }
+
+  public Account requireAccount(long id, Account.Type type) {
+    return requireFound(findAccount(id).filter(found -> found.getType() == type), "account", id);
+  }
+
+  public Account requireAccount(String login) {
+    return requireFound(findAccount(login), "account", login);
+  }
+
+  public Account requireUser(String login) {
+    return requireFound(findUser(login), "user", login);
+  }
+
+  public Account requireOrganization(String login) {
+    return requireFound(
+        findAccount(login).filter(account -> account.getType() == Account.Type.ORGANIZATION),
+        "organization",
+        login);
+  }
+
+  /** Streams the accounts with an ID above {@code afterId}, in ID order. */
+  public Stream<Account> streamAccounts(long afterId) {
+    return stream(
+        CatalogTables.ACCOUNTS, Key.of(afterId + 1), Key.EMPTY, account -> Key.of(account.getId()));
+  }
+
+  public Optional<AccessToken> findToken(String hash) {
+    return tables.find(CatalogTables.TOKENS_BY_HASH, Key.of(hash));
+  }
+
+  public AccessToken requireToken(long userId, long id) {
+    return requireFound(
+        tables.find(CatalogTables.TOKENS_BY_USER, Key.of(userId).add(id)), "token", id);
+  }
+
+  public List<AccessToken> listTokens(long userId) {
+    return tables.list(CatalogTables.TOKENS_BY_USER, Key.of(userId));
+  }
+
+  public Optional<SshKey> findSshKey(String fingerprint) {
+    return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
+  }
+
+  public SshKey requireSshKey(long userId, long id) {
+    return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
+  }
+
+  public List<SshKey> listSshKeys(long userId) {
+    return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
+  }
+
+  public Optional<Team> findTeam(long id) {
+    return tables.find(CatalogTables.TEAMS, Key.of(id));
+  }
+
+  public Optional<Team> findTeam(long organizationId, String slug) {
+    return tables.find(
+        CatalogTables.TEAMS_BY_SLUG, Key.of(organizationId).add(CatalogNames.normalize(slug)));
+  }
+
+  public Team requireTeam(long id) {
+    return requireFound(findTeam(id), "team", id);
+  }
+
+  public Team requireTeam(long organizationId, String slug) {
+    return requireFound(findTeam(organizationId, slug), "team", slug);
+  }
+
+  public List<Team> listTeams(long organizationId) {
+    return tables.list(CatalogTables.TEAMS_BY_SLUG, Key.of(organizationId));
+  }
+
+  /** Finds a membership of a team, or of the organization itself if {@code teamId} is 0. */
+  public Optional<Membership> findMembership(long userId, long organizationId, long teamId) {
+    return tables.find(
+        CatalogTables.MEMBERSHIPS_BY_USER, Key.of(userId).add(organizationId).add(teamId));
+  }
+
+  public boolean isTeamMember(Team team, long userId) {
+    return findMembership(userId, team.getOrganizationId(), team.getId()).isPresent();
+  }
+
+  public List<Membership> listMemberships(long userId) {
+    return tables.list(CatalogTables.MEMBERSHIPS_BY_USER, Key.of(userId));
+  }
+
+  /** Returns a user's membership of an organization, followed by those of its teams. */
+  public List<Membership> listMemberships(long userId, long organizationId) {
+    return tables.list(CatalogTables.MEMBERSHIPS_BY_USER, Key.of(userId).add(organizationId));
+  }
+
+  /** Streams the members of a team, or of the organization itself if {@code teamId} is 0. */
+  public Stream<Membership> streamMembers(long organizationId, long teamId) {
+    Key prefix = Key.of(organizationId).add(teamId);
+    return stream(
+        CatalogTables.MEMBERSHIPS_BY_GROUP,
+        prefix,
+        prefix,
+        member -> prefix.add(member.getUserId()));
+  }
+
+  /** Finds a project by ID, even a deleted one. */
+  public Optional<Project> findProject(long id) {
+    return tables.find(CatalogTables.PROJECTS, Key.of(id));
+  }
+
+  public Optional<Project> findProject(String ownerLogin, String name) {
+    return tables.find(CatalogTables.PROJECTS_BY_NAME, createProjectKey(ownerLogin, name));
+  }
+
+  public Project requireProject(long id) {
+    return requireFound(findProject(id), "project", id);
+  }
+
+  /** Streams the projects with an ID above {@code afterId}, deleted ones too, in ID order. */
+  public Stream<Project> streamProjectsById(long afterId) {
+    return stream(
+        CatalogTables.PROJECTS, Key.of(afterId + 1), Key.EMPTY, project -> Key.of(project.getId()));
+  }
+
+  public Stream<Project> streamProjects() {
+    return streamByName(CatalogTables.PROJECTS_BY_NAME, Key.EMPTY);
+  }
+
+  public Stream<Project> streamProjects(String ownerLogin) {
+    return streamByName(CatalogTables.PROJECTS_BY_NAME, createNameKey(ownerLogin));
+  }
+
+  public Stream<Project> streamInternalProjects() {
+    return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, Key.EMPTY);
+  }
+
+  /** Returns the projects that are being archived or deleted. */
+  public List<Project> listClosingProjects() {
+    return tables.list(CatalogTables.CLOSING_PROJECTS, Key.EMPTY);
+  }
+
+  public Grant.Role getGrantedRole(long projectId, long granteeId) {
+    return tables
+        .find(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId))
+        .map(Grant::getRole)
+        .orElse(Grant.Role.NONE);
+  }
+
+  public List<Grant> listGrantsInProject(long projectId) {
+    return tables.list(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId));
+  }
+
+  public List<Grant> listGrantsTo(long granteeId) {
+    return tables.list(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId));
+  }
+
+  /** Returns what a user or a team has lost in catalog versions after {@code version}. */
+  public List<Revocation> listRevocationsAfter(long subjectId, long version) {
+    Key prefix = Key.of(subjectId);
+    return tables.listRange(
+        CatalogTables.REVOCATIONS,
+        prefix.add(version + 1),
+        prefix,
+        ScanOrder.ASCENDING,
+        Integer.MAX_VALUE);
+  }
+
+  List<Long> listActiveSiteAdminIds() {
+    return tables.list(CatalogTables.ACTIVE_SITE_ADMIN_IDS, Key.EMPTY);
+  }
+
+  private Stream<Project> streamByName(Table<Project> table, Key prefix) {
+    return stream(table, prefix, prefix, CatalogTables::createProjectKey);
+  }
+
+  private <V> Stream<V> stream(Table<V> table, Key firstKey, Key prefix, Function<V, Key> toKey) {
+    Function<Key, List<V>> readBatch =
+        start -> tables.listRange(table, start, prefix, ScanOrder.ASCENDING, BATCH_SIZE);
+    return Stream.iterate(
+            readBatch.apply(firstKey),
+            batch -> !batch.isEmpty(),
+            // Appending the empty string gives the smallest greater key.
+            batch ->
+                batch.size() < BATCH_SIZE
+                    ? List.of()
+                    : readBatch.apply(toKey.apply(batch.getLast()).add("")))
+        .flatMap(List::stream);
+  }
+
+  private static <T> T requireFound(Optional<T> entity, String kind, Object name) {
+    return entity.orElseThrow(
+        () -> new RefusedException(Code.NOT_FOUND, "%s %s not found".formatted(kind, name)));
+  }
+}

@@ -1,0 +1,201 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.catalog.CatalogTables.createNameKey;
+import static dev.legate.core.catalog.CatalogTables.createProjectKey;
+
+import dev.legate.core.ChangeContext;
+import dev.legate.core.InvariantViolationException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SshKey;
+import dev.legate.core.proto.Team;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies a catalog change: replaces the rows of the entity's old version with the new one's. */
+final class CatalogWriter {
+  private static final long ALL_RESOURCES = 0;
+
+  private final ChangeContext context;
+  private final CatalogView catalog;
+
+  private record Row<V>(Table<V> table, Key key, V value) {
+    void putInto(MutableTables tables) {
+      tables.put(table, key, value);
+    }
+  }
+
+  CatalogWriter(ChangeContext context) {
+    this.context = context;
+    this.catalog = new CatalogView(context.view());
+  }
+
+  void apply(CatalogChange change) {
+    recordRevocations(change);
+    listOutdatedRows(change).ifPresent(this::deleteRows);
+    if (change.getRemoved()) {
+      deleteRows(listRows(change));
+    } else {
+      listRows(change).forEach(row -> row.putInto(context.tables()));
+    }
+  }
+
+  private void deleteRows(List<Row<?>> rows) {
+    rows.forEach(row -> context.tables().delete(row.table(), row.key()));
+  }
+
+  /** Only these three kinds of entity have index keys that can change. */
+  private Optional<List<Row<?>>> listOutdatedRows(CatalogChange change) {
+    return switch (change.getEntityCase()) {
+      case ACCOUNT -> catalog.findAccount(change.getAccount().getId()).map(CatalogWriter::listRows);
+      case TEAM -> catalog.findTeam(change.getTeam().getId()).map(CatalogWriter::listRows);
+      case PROJECT -> catalog.findProject(change.getProject().getId()).map(CatalogWriter::listRows);
+      default -> Optional.empty();
+    };
+  }
+
+  private void recordRevocations(CatalogChange change) {
+    if (change.hasAccount()) {
+      Account account = change.getAccount();
+      Account previous = catalog.findAccount(account.getId()).orElse(account);
+      if (account.getSuspended() && !previous.getSuspended()) {
+        putRevocation(account.getId(), ALL_RESOURCES, "user_suspended");
+      } else if (previous.getSiteAdmin() && !account.getSiteAdmin()) {
+        putRevocation(account.getId(), ALL_RESOURCES, "user_demoted");
+      }
+    } else if (change.hasGrant()) {
+      Grant grant = change.getGrant();
+      Grant.Role previous = catalog.getGrantedRole(grant.getProjectId(), grant.getGranteeId());
+      if (grant.getRoleValue() < previous.getNumber()) {
+        putRevocation(grant.getGranteeId(), grant.getProjectId(), "grant_reduced");
+      }
+    } else if (change.hasMembership()) {
+      Membership member = change.getMembership();
+      boolean wasOwner =
+          catalog
+              .findMembership(member.getUserId(), member.getOrganizationId(), member.getTeamId())
+              .filter(Membership::getAdmin)
+              .isPresent();
+      if (change.getRemoved() || (wasOwner && !member.getAdmin())) {
+        putRevocation(member.getUserId(), member.getOrganizationId(), "membership_reduced");
+      }
+    } else if (change.hasToken() && change.getRemoved()) {
+      putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
+    } else if (change.hasSshKey() && change.getRemoved()) {
+      putRevocation(change.getSshKey().getUserId(), ALL_RESOURCES, "key_removed");
+    }
+  }
+
+  private void putRevocation(long subjectId, long resourceId, String reason) {
+    long version = context.record().getSequence();
+    Revocation revocation =
+        Revocation.newBuilder()
+            .setCatalogVersion(version)
+            .setTimeMillis(context.record().getTimeMillis())
+            .setResourceId(resourceId)
+            .setReason(reason)
+            .build();
+    Key key = Key.of(subjectId).add(version).add(resourceId);
+    context.tables().put(CatalogTables.REVOCATIONS, key, revocation);
+  }
+
+  private static List<Row<?>> listRows(CatalogChange change) {
+    return switch (change.getEntityCase()) {
+      case ACCOUNT -> listRows(change.getAccount());
+      case TOKEN -> listRows(change.getToken());
+      case SSH_KEY -> listRows(change.getSshKey());
+      case TEAM -> listRows(change.getTeam());
+      case MEMBERSHIP -> listRows(change.getMembership());
+      case PROJECT -> listRows(change.getProject());
+      case GRANT -> listRows(change.getGrant());
+      case ENTITY_NOT_SET ->
+          throw new InvariantViolationException(
+              "unknown kind of catalog entity; upgrade this site");
+    };
+  }
+
+  private static List<Row<?>> listRows(Account account) {
+    long id = account.getId();
+    List<Row<?>> rows = new ArrayList<>();
+    rows.add(new Row<>(CatalogTables.ACCOUNTS, Key.of(id), account));
+    rows.add(new Row<>(CatalogTables.ACCOUNT_IDS_BY_LOGIN, createNameKey(account.getLogin()), id));
+    if (!account.getEmail().isEmpty()) {
+      Key key = createNameKey(account.getEmail()).add(id);
+      rows.add(new Row<>(CatalogTables.USER_IDS_BY_EMAIL, key, id));
+    }
+    if (!account.getExternalId().isEmpty()) {
+      Key key = Key.of(account.getExternalId());
+      rows.add(new Row<>(CatalogTables.USER_IDS_BY_EXTERNAL_ID, key, id));
+    }
+    if (account.getSiteAdmin() && !account.getSuspended()) {
+      rows.add(new Row<>(CatalogTables.ACTIVE_SITE_ADMIN_IDS, Key.of(id), id));
+    }
+    return rows;
+  }
+
+  private static List<Row<?>> listRows(AccessToken token) {
+    return List.of(
+        new Row<>(CatalogTables.TOKENS_BY_HASH, Key.of(token.getHash()), token),
+        new Row<>(
+            CatalogTables.TOKENS_BY_USER, Key.of(token.getUserId()).add(token.getId()), token));
+  }
+
+  private static List<Row<?>> listRows(SshKey key) {
+    return List.of(
+        new Row<>(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(key.getFingerprint()), key),
+        new Row<>(CatalogTables.KEYS_BY_USER, Key.of(key.getUserId()).add(key.getId()), key));
+  }
+
+  private static List<Row<?>> listRows(Team team) {
+    Key slugKey = Key.of(team.getOrganizationId()).add(team.getSlug());
+    return List.of(
+        new Row<>(CatalogTables.TEAMS, Key.of(team.getId()), team),
+        new Row<>(CatalogTables.TEAMS_BY_SLUG, slugKey, team));
+  }
+
+  private static List<Row<?>> listRows(Membership member) {
+    Key userKey =
+        Key.of(member.getUserId()).add(member.getOrganizationId()).add(member.getTeamId());
+    Key groupKey =
+        Key.of(member.getOrganizationId()).add(member.getTeamId()).add(member.getUserId());
+    return List.of(
+        new Row<>(CatalogTables.MEMBERSHIPS_BY_USER, userKey, member),
+        new Row<>(CatalogTables.MEMBERSHIPS_BY_GROUP, groupKey, member));
+  }
+
+  private static List<Row<?>> listRows(Project project) {
+    Lifecycle lifecycle = project.getLifecycle();
+    List<Row<?>> rows = new ArrayList<>();
+    rows.add(new Row<>(CatalogTables.PROJECTS, Key.of(project.getId()), project));
+    if (lifecycle == Lifecycle.DELETED) {
+      return rows;
+    }
+    Key nameKey = createProjectKey(project);
+    rows.add(new Row<>(CatalogTables.PROJECTS_BY_NAME, nameKey, project));
+    if (project.getVisibility() == Project.Visibility.INTERNAL) {
+      rows.add(new Row<>(CatalogTables.INTERNAL_PROJECTS_BY_NAME, nameKey, project));
+    }
+    if (lifecycle == Lifecycle.ARCHIVING || lifecycle == Lifecycle.DELETING) {
+      rows.add(new Row<>(CatalogTables.CLOSING_PROJECTS, Key.of(project.getId()), project));
+    }
+    return rows;
+  }
+
+  private static List<Row<?>> listRows(Grant grant) {
+    long projectId = grant.getProjectId();
+    long granteeId = grant.getGranteeId();
+    return List.of(
+        new Row<>(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId), grant),
+        new Row<>(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId).add(projectId), grant));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Team;
+import dev.legate.core.proto.UpdateProject;
+import java.util.Optional;
+
+/** Evaluates the commands for projects and grants. */
+final class ProjectHandler {
+  private static final int MAX_TOPIC_COUNT = 20;
+
+  private final CatalogTransaction transaction;
+  private final CatalogView catalog;
+
+  ProjectHandler(CatalogTransaction transaction) {
+    this.transaction = transaction;
+    this.catalog = transaction.catalog();
+  }
+
+  void createProject(Project project) {
+    putProject(
+        project.toBuilder()
+            .setId(transaction.allocateId())
+            .setDefaultBranch(
+                project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
+            .setLifecycle(Lifecycle.ACTIVE)
+            .setCreatedAtMillis(transaction.timeMillis()));
+  }
+
+  void updateProject(UpdateProject update) {
+    Project previous = catalog.requireProject(update.getId());
+    Project.Builder project = previous.toBuilder();
+    if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
+      project.setOwnerId(update.getOwnerId());
+      removeTeamGrants(previous);
+    }
+    if (update.hasName()) {
+      project.setName(update.getName());
+    }
+    if (update.hasDescription()) {
+      project.setDescription(update.getDescription());
+    }
+    if (update.hasVisibility()) {
+      project.setVisibility(update.getVisibility());
+    }
+    if (update.hasDefaultBranch()) {
+      project.setDefaultBranch(update.getDefaultBranch());
+    }
+    if (update.hasTopics()) {
+      project.clearTopics().addAllTopics(update.getTopics().getNamesList());
+    }
+    if (update.hasLifecycle()) {
+      checkTransition(previous, update.getLifecycle());
+      project.setLifecycle(update.getLifecycle());
+    }
+    if (!project.build().equals(previous)) {
+      putProject(project);
+    }
+  }
+
+  void putGrant(Grant grant) {
+    Project project = catalog.requireProject(grant.getProjectId());
+    Optional<Team> team = catalog.findTeam(grant.getGranteeId());
+    if (team.isEmpty()) {
+      catalog.requireAccount(grant.getGranteeId(), Account.Type.USER);
+    } else if (team.get().getOrganizationId() != project.getOwnerId()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "team %s does not belong to %s".formatted(team.get().getSlug(), project.getOwnerLogin()));
+    }
+    if (catalog.getGrantedRole(project.getId(), grant.getGranteeId()) != grant.getRole()) {
+      transaction.put(
+          CatalogChange.newBuilder()
+              .setGrant(grant)
+              .setRemoved(grant.getRole() == Grant.Role.NONE));
+    }
+  }
+
+  private void removeTeamGrants(Project project) {
+    for (Grant grant : catalog.listGrantsInProject(project.getId())) {
+      if (catalog.findTeam(grant.getGranteeId()).isPresent()) {
+        transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
+      }
+    }
+  }
+
+  private void putProject(Project.Builder builder) {
+    Project project =
+        builder
+            .setOwnerLogin(catalog.requireAccount(builder.getOwnerId()).getLogin())
+            .setUpdatedAtMillis(transaction.timeMillis())
+            .build();
+    CatalogNames.checkProjectName(project.getName());
+    CatalogNames.checkText("description", project.getDescription());
+    CatalogNames.checkText("default_branch", project.getDefaultBranch());
+    if (project.getTopicsCount() > MAX_TOPIC_COUNT) {
+      throw new RefusedException(
+          Code.INVALID, "a project has at most %d topics".formatted(MAX_TOPIC_COUNT));
+    }
+    project.getTopicsList().forEach(CatalogNames::checkTopic);
+    requireAbsent(
+        catalog
+            .findProject(project.getOwnerLogin(), project.getName())
+            .filter(other -> other.getId() != project.getId()),
+        "project " + CatalogNames.formatFullName(project));
+    transaction.put(CatalogChange.newBuilder().setProject(project));
+  }
+
+  private static void checkTransition(Project project, Lifecycle target) {
+    Lifecycle current = project.getLifecycle();
+    boolean allowed =
+        switch (target) {
+          case ACTIVE -> current == Lifecycle.ARCHIVED;
+          case ARCHIVING -> current == Lifecycle.ACTIVE;
+          // A deleted project is restored as an archived one, because it is closed at every site.
+          case ARCHIVED -> current == Lifecycle.ARCHIVING || current == Lifecycle.DELETED;
+          case DELETING -> current != Lifecycle.DELETED;
+          case DELETED -> current == Lifecycle.DELETING;
+          case UNRECOGNIZED -> false;
+        };
+    if (!allowed && current != target) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s cannot change from %s to %s"
+              .formatted(CatalogNames.formatFullName(project), current, target));
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Team;
+import dev.legate.core.proto.UpdateTeam;
+import java.util.Optional;
+
+/** Evaluates the commands for teams and memberships. */
+final class TeamHandler {
+  private final CatalogTransaction transaction;
+  private final CatalogView catalog;
+
+  TeamHandler(CatalogTransaction transaction) {
+    this.transaction = transaction;
+    this.catalog = transaction.catalog();
+  }
+
+  void createTeam(Team team) {
+    catalog.requireAccount(team.getOrganizationId(), Account.Type.ORGANIZATION);
+    putTeam(
+        team.toBuilder()
+            .setId(transaction.allocateId())
+            .setCreatedAtMillis(transaction.timeMillis()));
+  }
+
+  void updateTeam(UpdateTeam update) {
+    Team.Builder team = catalog.requireTeam(update.getId()).toBuilder();
+    if (update.hasName()) {
+      team.setName(update.getName());
+    }
+    if (update.hasDescription()) {
+      team.setDescription(update.getDescription());
+    }
+    if (update.hasExternalGroup()) {
+      team.setExternalGroup(update.getExternalGroup());
+    }
+    putTeam(team);
+  }
+
+  void deleteTeam(long id) {
+    Team team = catalog.requireTeam(id);
+    for (Grant grant : catalog.listGrantsTo(id)) {
+      transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
+    }
+    catalog.streamMembers(team.getOrganizationId(), id).forEach(this::removeMembership);
+    transaction.remove(CatalogChange.newBuilder().setTeam(team));
+  }
+
+  void putMembership(Membership membership) {
+    long userId = membership.getUserId();
+    long organizationId = membership.getOrganizationId();
+    catalog.requireAccount(userId, Account.Type.USER);
+    catalog.requireAccount(organizationId, Account.Type.ORGANIZATION);
+    if (membership.getTeamId() != 0) {
+      if (membership.getAdmin()
+          || catalog.requireTeam(membership.getTeamId()).getOrganizationId() != organizationId) {
+        throw new RefusedException(
+            Code.INVALID, "invalid membership of team " + membership.getTeamId());
+      }
+      if (catalog.findMembership(userId, organizationId, 0).isEmpty()) {
+        putMembership(membership.toBuilder().clearTeamId().build());
+      }
+    }
+    Optional<Membership> previous =
+        catalog.findMembership(userId, organizationId, membership.getTeamId());
+    if (!previous.equals(Optional.of(membership))) {
+      transaction.put(CatalogChange.newBuilder().setMembership(membership));
+      previous.ifPresent(this::requireRemainingOwner);
+    }
+  }
+
+  void deleteMembership(Membership membership) {
+    catalog.listMemberships(membership.getUserId(), membership.getOrganizationId()).stream()
+        .filter(held -> membership.getTeamId() == 0 || held.getTeamId() == membership.getTeamId())
+        .forEach(this::removeMembership);
+  }
+
+  private void removeMembership(Membership membership) {
+    transaction.remove(CatalogChange.newBuilder().setMembership(membership));
+    requireRemainingOwner(membership);
+  }
+
+  private void requireRemainingOwner(Membership replaced) {
+    if (replaced.getAdmin()
+        && catalog.streamMembers(replaced.getOrganizationId(), 0).noneMatch(Membership::getAdmin)) {
+      throw new RefusedException(Code.CONFLICT, "an organization needs at least one owner");
+    }
+  }
+
+  private void putTeam(Team.Builder team) {
+    CatalogNames.checkText("name", team.getName());
+    CatalogNames.checkText("description", team.getDescription());
+    CatalogNames.checkText("external_group", team.getExternalGroup());
+    team.setSlug(CatalogNames.createSlug(team.getName()));
+    requireAbsent(
+        catalog
+            .findTeam(team.getOrganizationId(), team.getSlug())
+            .filter(other -> other.getId() != team.getId()),
+        "team " + team.getSlug());
+    transaction.put(CatalogChange.newBuilder().setTeam(team));
+  }
+}

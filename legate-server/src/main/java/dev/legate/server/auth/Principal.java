@@ -1,0 +1,46 @@
+package dev.legate.server.auth;
+
+import com.google.common.collect.ImmutableSet;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.auth.proto.Credential;
+
+/** An authenticated user, limited by the scopes of the credential that the request carried. */
+public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credential credential) {
+  public long id() {
+    return user.getId();
+  }
+
+  public String login() {
+    return user.getLogin();
+  }
+
+  public boolean isSiteAdmin() {
+    return user.getSiteAdmin() && scopes.contains(TokenScope.SITE_ADMIN);
+  }
+
+  public void requireSiteAdmin() {
+    if (!user.getSiteAdmin()) {
+      throw new RefusedException(Code.FORBIDDEN, login() + " is not a site administrator");
+    }
+    requireScope(TokenScope.SITE_ADMIN);
+  }
+
+  public void requireScope(TokenScope scope) {
+    if (!scopes.contains(scope)) {
+      throw new RefusedException(Code.FORBIDDEN, "the access token lacks the scope " + scope);
+    }
+  }
+
+  /** Returns the actor for commands that concern the installation and not one project. */
+  public Actor toActor() {
+    return Actor.newBuilder().setUserId(id()).setLogin(login()).setAdmin(isSiteAdmin()).build();
+  }
+
+  @Override
+  public String toString() {
+    return login();
+  }
+}

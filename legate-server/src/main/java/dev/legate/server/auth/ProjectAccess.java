@@ -1,0 +1,45 @@
+package dev.legate.server.auth;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+
+/** A principal's permission in a project, as {@link Authorizer} found it. At least read. */
+public record ProjectAccess(Project project, Principal principal, Permission permission) {
+  public long projectId() {
+    return project.getId();
+  }
+
+  /** Returns {@code OWNER/NAME}. */
+  public String fullName() {
+    return CatalogNames.formatFullName(project);
+  }
+
+  public boolean has(Permission required) {
+    return permission.includes(required);
+  }
+
+  public void require(Permission required) {
+    if (!has(required)) {
+      principal.requireScope(TokenScope.REPO);
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s needs %s permission in %s".formatted(principal.login(), required, fullName()));
+    }
+  }
+
+  public Actor toActor() {
+    return principal.toActor().toBuilder().setAdmin(has(Permission.ADMIN)).build();
+  }
+
+  /** Starts a command to this project on behalf of the principal. */
+  public Command.Builder newCommand(String requestId) {
+    return Command.newBuilder()
+        .setProjectId(projectId())
+        .setActor(toActor())
+        .setRequestId(requestId);
+  }
+}
