@@ -92,6 +92,11 @@ public final class CommandContext {
     return record.getLogicalTime();
   }
 
+  /** Returns the number of changes emitted so far. */
+  public int changeCount() {
+    return record.getChangesCount();
+  }
+
   public CommandResult.Builder result() {
     return result;
   }

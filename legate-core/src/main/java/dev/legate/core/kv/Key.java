@@ -6,6 +6,8 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
 public final class Key {
@@ -43,6 +45,16 @@ public final class Key {
   /** Appends an unterminated string, for scans. */
   public Key addPrefix(String text) {
     return new Key(Bytes.concat(encoded, encodeText(text)));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Key key && Arrays.equals(encoded, key.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoded);
   }
 
   byte[] getEncoded() {

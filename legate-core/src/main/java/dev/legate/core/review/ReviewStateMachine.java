@@ -2,30 +2,138 @@ package dev.legate.core.review;
 
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.AdvanceHead;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.Refs;
+import java.util.function.Supplier;
 
 /** The entry points through which the project state machine reaches reviews. */
 public final class ReviewStateMachine {
   private ReviewStateMachine() {}
 
-  public static void handle(CommandContext context, ReviewCommand command) {}
+  public static void handle(CommandContext context, ReviewCommand command) {
+    Supplier<Review> review = () -> new ReviewView(context.view()).getReview(command.getNumber());
+    Supplier<CommentHandler> comments = () -> new CommentHandler(context, review.get());
+    switch (command.getKindCase()) {
+      case CREATE -> BranchReviews.create(context, command.getCreate());
+      case EDIT -> editReview(context, review.get(), command.getEdit());
+      case PUBLISH -> comments.get().publish(command.getPublish());
+      case EDIT_COMMENT -> comments.get().edit(command.getEditComment());
+      case DELETE_COMMENT_ID -> comments.get().delete(command.getDeleteCommentId());
+      case RESOLVE_THREAD ->
+          comments
+              .get()
+              .resolveThread(
+                  command.getResolveThread().getThreadId(),
+                  command.getResolveThread().getResolved());
+      case SET_ATTENTION -> setAttention(context, review.get(), command.getSetAttention());
+      case ADD_STATUS -> addStatus(context, command.getAddStatus());
+      case ADVANCE_HEAD -> advanceHead(context, review.get(), command.getAdvanceHead());
+      case MERGE -> MergeHandler.commitMerge(context, review.get(), command.getMerge());
+      case ENABLE_AUTO_MERGE ->
+          AutoMerges.enable(context, review.get(), command.getEnableAutoMerge());
+      case CANCEL_AUTO_MERGE ->
+          AutoMerges.cancel(context, review.get(), command.getCancelAutoMerge());
+      case KIND_NOT_SET ->
+          throw new RefusedException(Code.INVALID, "the review command is of an unknown kind");
+    }
+  }
 
   /** Returns the site that must evaluate a push to {@code refs/for/}. */
   public static String findUploadOwner(CommandContext context, RefUpdate update) {
-    return context.site();
+    return new UploadHandler(context, update.getReviewUpload()).findOwner();
   }
 
   /** Creates or updates the reviews of a push to {@code refs/for/}. */
-  public static void handleUpload(CommandContext context, RefUpdate update) {}
+  public static void handleUpload(CommandContext context, RefUpdate update) {
+    new UploadHandler(context, update.getReviewUpload()).writeReviews();
+  }
 
   /** Runs after a push has created, updated or deleted a branch, while this site still owns it. */
-  public static void handleBranchUpdate(CommandContext context, RefUpdate update) {}
+  public static void handleBranchUpdate(CommandContext context, RefUpdate update) {
+    String branch = RefNames.shortenBranch(update.getName());
+    if (update.getNewId().isEmpty()) {
+      BranchReviews.detachAll(context, branch);
+    } else {
+      BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());
+    }
+  }
 
   /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
-  public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {}
+  public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
+    new ReviewRescue(context, record.getOrigin()).rescueChange(change);
+  }
 
-  public static void apply(ChangeContext context, ReviewChange change) {}
+  public static void apply(ChangeContext context, ReviewChange change) {
+    new ReviewChanges(context, change.getNumber()).apply(change);
+  }
+
+  private static void editReview(CommandContext context, Review review, ReviewEdit edit) {
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    writer.applyEdit(edit);
+    writer.commit();
+  }
+
+  private static void setAttention(CommandContext context, Review review, Attention entry) {
+    AttentionSet attention = new AttentionSet(context, review.getNumber());
+    if (entry.getRequired()) {
+      attention.add(entry.getUser(), context.actor().getLogin() + " asked for your attention");
+    } else {
+      attention.remove(entry.getUser());
+    }
+    attention.emitChanges();
+  }
+
+  private static void addStatus(CommandContext context, CommitStatus input) {
+    ReviewLimits.checkNotBlank("context", input.getContext());
+    ReviewLimits.checkLine("context", input.getContext(), ReviewLimits.MAX_NAME_LENGTH);
+    ReviewLimits.checkLine("target_url", input.getTargetUrl(), ReviewLimits.MAX_URL_LENGTH);
+    ReviewLimits.checkCount(
+        "characters in the description",
+        input.getDescription().length(),
+        ReviewLimits.MAX_TITLE_LENGTH);
+    CommitStatus.Builder status =
+        input.toBuilder()
+            .setId(context.allocateId())
+            .setCreator(Reviews.toUser(context.actor()))
+            .setCreated(WriteStamps.create(context));
+    ReviewChanges.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
+    context.result().addReviewsBuilder().addCreatedIds(status.getId());
+  }
+
+  private static void advanceHead(CommandContext context, Review review, AdvanceHead command) {
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    Reviews.requireOpen(review);
+    Reviews.requireHead(review, command.getOldHeadId());
+    if (Reviews.followsBranch(review)) {
+      String sourceRef = Reviews.getSourceRef(review);
+      if (context.view().isProtected(sourceRef)) {
+        throw new RefusedException(
+            Code.FORBIDDEN,
+            "the source branch %s is protected".formatted(review.getSourceBranch()));
+      }
+      Refs.update(context, sourceRef, command.getOldHeadId(), command.getNewHeadId());
+      BranchReviews.advance(
+          context,
+          review.getSourceBranch(),
+          command.getNewHeadId(),
+          ReviewUpload.getDefaultInstance());
+    } else {
+      writer.addRevision(review.getCurrentRevision().toBuilder().setHeadId(command.getNewHeadId()));
+      writer.commit();
+    }
+    CommentHandler comments = new CommentHandler(context, review);
+    command.getResolvedThreadIdsList().forEach(threadId -> comments.resolveThread(threadId, true));
+  }
 }

@@ -1,0 +1,59 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Key;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewUser;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects one command's changes to the users whom a review waits for. */
+final class AttentionSet {
+  private final CommandContext context;
+  private final int number;
+  private final Map<Long, Attention> changesByUserId = new LinkedHashMap<>();
+
+  AttentionSet(CommandContext context, int number) {
+    this.context = context;
+    this.number = number;
+  }
+
+  /** Adds {@code users} except the actor. {@code action} completes a sentence about the actor. */
+  void addOthers(List<ReviewUser> users, String action) {
+    for (ReviewUser user : users) {
+      if (user.getId() != context.actor().getUserId()) {
+        add(user, context.actor().getLogin() + " " + action);
+      }
+    }
+  }
+
+  /** Also renews a present entry, so that it outlasts an earlier removal at another site. */
+  void add(ReviewUser user, String reason) {
+    changesByUserId.put(
+        user.getId(), createEntry(user).setRequired(true).setReason(reason).build());
+  }
+
+  void remove(ReviewUser user) {
+    changesByUserId.remove(user.getId());
+    if (context
+        .view()
+        .tables()
+        .find(ReviewTables.ATTENTION, Key.of(number).add(user.getId()))
+        .filter(Attention::getRequired)
+        .isPresent()) {
+      changesByUserId.put(user.getId(), createEntry(user).build());
+    }
+  }
+
+  void emitChanges() {
+    for (Attention entry : changesByUserId.values()) {
+      ReviewChanges.emit(context, number, ReviewChange.newBuilder().setAttention(entry));
+    }
+  }
+
+  private Attention.Builder createEntry(ReviewUser user) {
+    return Attention.newBuilder().setUser(user).setStamp(WriteStamps.create(context));
+  }
+}

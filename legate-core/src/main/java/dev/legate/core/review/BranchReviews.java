@@ -1,0 +1,76 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CreateReview;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.UploadedCommit;
+import java.util.List;
+
+/** Keeps the reviews of a source branch in step with the branch. */
+final class BranchReviews {
+  private BranchReviews() {}
+
+  static void create(CommandContext context, CreateReview command) {
+    Review.Builder review = Review.newBuilder().setSourceBranch(command.getSourceBranch());
+    String headId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
+    if (headId.isEmpty()) {
+      throw new RefusedException(
+          Code.INVALID, "the source branch %s does not exist".formatted(command.getSourceBranch()));
+    }
+    context.requireOwner(Reviews.getSourceRef(review));
+    ReviewWriter.create(
+            context, review, command.getProperties(), Revision.newBuilder().setHeadId(headId))
+        .commit();
+  }
+
+  /** Adds a revision to each open review of {@code branch}, and opens one if asked to. */
+  static void advance(CommandContext context, String branch, String headId, ReviewUpload upload) {
+    List<Review> reviews = new ReviewView(context.view()).listOpenBySource(branch);
+    ReviewEdit edit = upload.getEdit();
+    // A target retargets the only review. With `create` or several reviews, it selects one.
+    boolean selectsByTarget = edit.hasTargetBranch() && (upload.getCreate() || reviews.size() > 1);
+    boolean anySelected = false;
+    for (Review review : reviews) {
+      ReviewWriter writer = ReviewWriter.open(context, review);
+      if (!headId.equals(Reviews.getHeadId(review))) {
+        writer.addRevision(Revision.newBuilder().setHeadId(headId));
+      }
+      if (selectsByTarget && !edit.getTargetBranch().equals(review.getTargetBranch())) {
+        writer.commit();
+      } else {
+        anySelected = true;
+        writer.applyEdit(edit);
+        AutoMerges.enableIfRequested(context, writer.commit().getNumber(), upload);
+      }
+    }
+    if (upload.getCreate() && !anySelected) {
+      UploadedCommit tip =
+          upload.getCommitsCount() == 0
+              ? UploadedCommit.newBuilder().setSubject(branch).build()
+              : upload.getCommitsList().getLast();
+      Review.Builder defaults =
+          Review.newBuilder()
+              .setSourceBranch(branch)
+              .setTargetBranch(upload.getTargetBranch())
+              .setTitle(tip.getSubject())
+              .setDescription(tip.getBody());
+      ReviewWriter writer =
+          ReviewWriter.create(context, defaults, edit, Revision.newBuilder().setHeadId(headId));
+      AutoMerges.enableIfRequested(context, writer.commit().getNumber(), upload);
+    }
+  }
+
+  /** Closes and detaches the reviews of a branch that was just deleted. */
+  static void detachAll(CommandContext context, String branch) {
+    for (Review review : new ReviewView(context.view()).listIndexed(ReviewIndex.bySource(branch))) {
+      ReviewWriter writer = ReviewWriter.open(context, review);
+      writer.detach();
+      writer.commit();
+    }
+  }
+}

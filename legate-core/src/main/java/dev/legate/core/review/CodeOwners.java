@@ -1,0 +1,100 @@
+package dev.legate.core.review;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * A parsed CODEOWNERS file in GitHub's syntax.
+ *
+ * @param rules the valid lines, in file order
+ * @param errors one message for each invalid line. Ignoring such a line would silently waive an
+ *     approval, so callers must not treat a file with errors as satisfied.
+ */
+public record CodeOwners(List<Rule> rules, List<String> errors) {
+  /** Where the file may be, in order of precedence. */
+  public static final List<String> PATHS =
+      List.of(".github/CODEOWNERS", "CODEOWNERS", "docs/CODEOWNERS", ".gitlab/CODEOWNERS");
+
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final Pattern OWNER = Pattern.compile("@[^@/,]+(/[^@/,]+)?|[^@/,]+@[^@/,]+");
+
+  /**
+   * One line of the file.
+   *
+   * @param owners lowercase {@code @user}, {@code @organization/team} or email addresses; empty for
+   *     a line that exempts its paths
+   */
+  public record Rule(int lineNumber, PathPattern pattern, List<String> owners) {}
+
+  /** Parses {@code text}, which may have any line endings and a byte-order mark. */
+  public static CodeOwners parse(String text) {
+    List<Rule> rules = new ArrayList<>();
+    List<String> errors = new ArrayList<>();
+    List<String> lines = text.lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      List<String> tokens = splitTokens(lines.get(index));
+      if (tokens.isEmpty()) {
+        continue;
+      }
+      try {
+        rules.add(parseRule(index + 1, tokens));
+      } catch (IllegalArgumentException e) {
+        errors.add("line %d: %s".formatted(index + 1, e.getMessage()));
+      }
+    }
+    return new CodeOwners(List.copyOf(rules), List.copyOf(errors));
+  }
+
+  /** Returns the last rule that matches the file at {@code path}. */
+  public Optional<Rule> findRule(String path) {
+    List<String> segments = PathPattern.splitPath(path);
+    return rules.reversed().stream().filter(rule -> rule.pattern().matches(segments)).findFirst();
+  }
+
+  private static Rule parseRule(int lineNumber, List<String> tokens) {
+    String pattern = tokens.getFirst();
+    if (pattern.startsWith("!")) {
+      throw new IllegalArgumentException(
+          "negated pattern '%s' is not supported".formatted(pattern));
+    }
+    if (pattern.startsWith("[") || pattern.startsWith("^[")) {
+      throw new IllegalArgumentException(
+          "sections are not supported; write '\\[' for a file name that starts with '['");
+    }
+    List<String> owners = new ArrayList<>();
+    for (String owner : tokens.subList(1, tokens.size())) {
+      if (!OWNER.matcher(owner).matches()) {
+        throw new IllegalArgumentException(
+            "owner '%s' is not @user, @organization/team or an email address".formatted(owner));
+      }
+      owners.add(owner.toLowerCase(Locale.ROOT));
+    }
+    return new Rule(lineNumber, PathPattern.parse(pattern), List.copyOf(owners));
+  }
+
+  /** Splits at unescaped whitespace and drops a trailing comment. Escapes stay in the tokens. */
+  private static List<String> splitTokens(String line) {
+    List<String> tokens = new ArrayList<>();
+    int index = 0;
+    while (index < line.length() && line.charAt(index) != '#') {
+      int start = index;
+      while (index < line.length() && !isSeparator(line.charAt(index))) {
+        index += line.charAt(index) == '\\' && index + 1 < line.length() ? 2 : 1;
+      }
+      if (index > start) {
+        tokens.add(line.substring(start, index));
+      }
+      index++;
+    }
+    return tokens;
+  }
+
+  private static boolean isSeparator(char character) {
+    return Character.isWhitespace(character)
+        || Character.isSpaceChar(character)
+        || character == BYTE_ORDER_MARK;
+  }
+}

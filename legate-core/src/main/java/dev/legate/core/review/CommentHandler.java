@@ -1,0 +1,234 @@
+package dev.legate.core.review;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.EditComment;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewActivity;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Evaluates commands on the comments of one review. Only a vote needs the review's lease. */
+final class CommentHandler {
+  private final CommandContext context;
+  private final ReviewView view;
+  private final Review review;
+  private final ReviewUser actor;
+
+  CommentHandler(CommandContext context, Review review) {
+    this.context = context;
+    this.view = new ReviewView(context.view());
+    this.review = review;
+    this.actor = Reviews.toUser(context.actor());
+  }
+
+  void publish(PublishComments command) {
+    checkLimits(command);
+    boolean votes = command.getVerdict() != Verdict.NO_VERDICT;
+    if (votes && isAuthor()) {
+      throw new RefusedException(
+          Code.INVALID, "an author cannot approve or request changes on their own review");
+    }
+    int revision = view.getRevision(review, command.getRevision()).getNumber();
+    List<Long> createdIds = new ArrayList<>();
+    long summaryId = 0;
+    if (votes || command.getSummary()) {
+      summaryId =
+          emitComment(
+              createComment(command.getBody(), revision)
+                  .setKind(Comment.Kind.SUMMARY)
+                  .setVerdict(command.getVerdict()));
+      createdIds.add(summaryId);
+    } else if (!command.getBody().isBlank()) {
+      createdIds.add(emitComment(createComment(command.getBody(), revision)));
+    }
+    for (NewComment comment : command.getCommentsList()) {
+      createdIds.add(addInlineComment(comment, revision, summaryId));
+    }
+
+    if (votes) {
+      ReviewWriter writer = ReviewWriter.open(context, review);
+      writer.castVote(
+          Vote.newBuilder()
+              .setVerdict(command.getVerdict())
+              .setRevision(revision)
+              .setSummaryId(summaryId));
+      writer.commit().addAllCreatedIds(createdIds);
+    } else {
+      ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
+    }
+    updateAttention(command);
+  }
+
+  void edit(EditComment command) {
+    Comment comment = getEditableComment(command.getCommentId());
+    ReviewLimits.checkNotBlank("comment", command.getBody());
+    ReviewLimits.checkBody("comment", command.getBody());
+    if (comment.getAuthor().getId() != actor.getId()) {
+      throw new RefusedException(Code.FORBIDDEN, "only its author can edit a comment");
+    }
+    if (!comment.getBody().equals(command.getBody())) {
+      emitComment(
+          comment.toBuilder().setBody(command.getBody()).setEdited(WriteStamps.create(context)));
+    }
+  }
+
+  void delete(long commentId) {
+    Comment comment = getEditableComment(commentId);
+    if (comment.getAuthor().getId() != actor.getId() && !context.actor().getAdmin()) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "only its author or a project administrator can delete a comment");
+    }
+    // The verdict stays in the timeline, because it may have decided a merge.
+    emitComment(
+        comment.toBuilder()
+            .clearBody()
+            .setDeleted(comment.getVerdict() == Verdict.NO_VERDICT)
+            .setEdited(WriteStamps.create(context)));
+  }
+
+  /** Resolves or reopens the thread that has the comment {@code commentId}. */
+  void resolveThread(long commentId, boolean resolved) {
+    ThreadResolution.Builder resolution =
+        ThreadResolution.newBuilder()
+            .setThreadId(view.getThreadMember(review.getNumber(), commentId).getThreadId())
+            .setResolved(resolved)
+            .setUser(actor)
+            .setStamp(WriteStamps.create(context));
+    ReviewChanges.emit(
+        context, review.getNumber(), ReviewChange.newBuilder().setResolution(resolution));
+  }
+
+  private void checkLimits(PublishComments command) {
+    if (command.getVerdict() == Verdict.NO_VERDICT && command.getCommentsCount() == 0) {
+      ReviewLimits.checkNotBlank("comment", command.getBody());
+    }
+    ReviewLimits.checkBody("comment", command.getBody());
+    ReviewLimits.checkCount(
+        "comments in one batch", command.getCommentsCount(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
+    ReviewLimits.checkCount(
+        "bytes in one batch of comments",
+        command.getSerializedSize(),
+        ReviewLimits.MAX_BATCH_BYTES);
+    // A review that is full of comments must still be able to get its approval.
+    if (command.getVerdict() == Verdict.NO_VERDICT || command.getCommentsCount() > 0) {
+      ReviewActivity activity = view.getActivity(review.getNumber());
+      ReviewLimits.checkCount(
+          "comments on one review",
+          activity.getGeneralCommentCount()
+              + activity.getInlineCommentCount()
+              + Math.max(1, command.getCommentsCount()),
+          ReviewLimits.MAX_REVIEW_COMMENT_COUNT);
+    }
+  }
+
+  private long addInlineComment(NewComment input, int revision, long summaryId) {
+    ReviewLimits.checkNotBlank("comment", input.getBody());
+    ReviewLimits.checkBody("comment", input.getBody());
+    Comment.Builder comment =
+        createComment(input.getBody(), revision)
+            .setKind(Comment.Kind.INLINE)
+            .setSummaryId(summaryId);
+    if (input.getReplyToId() != 0) {
+      Comment parent = view.getThreadMember(review.getNumber(), input.getReplyToId());
+      comment.setThreadId(parent.getThreadId()).setAnchor(parent.getAnchor());
+    } else {
+      CommentAnchor anchor = input.getAnchor();
+      ReviewLimits.checkNotBlank("path", anchor.getPath());
+      int anchorRevision =
+          anchor.getRevision() == 0
+              ? revision
+              : view.getRevision(review, anchor.getRevision()).getNumber();
+      comment
+          .setThreadId(comment.getId())
+          .setAnchor(anchor.toBuilder().setRevision(anchorRevision));
+    }
+    long commentId = emitComment(comment);
+    if (input.hasResolved()) {
+      resolveThread(commentId, input.getResolved());
+    }
+    return commentId;
+  }
+
+  private void updateAttention(PublishComments command) {
+    AttentionSet attention = new AttentionSet(context, review.getNumber());
+    attention.remove(actor);
+    if (Reviews.isOpen(review)) {
+      attention.addOthers(List.of(review.getAuthor()), describeVerdict(command.getVerdict()));
+      if (isAuthor() && !review.getDraft() && !command.getBody().isBlank()) {
+        attention.addOthers(review.getReviewersList(), "commented");
+      }
+    }
+    attention.addOthers(listThreadParticipants(command), "replied");
+    attention.addOthers(command.getMentionedUsersList(), "mentioned you");
+    attention.emitChanges();
+  }
+
+  private List<ReviewUser> listThreadParticipants(PublishComments command) {
+    Set<Long> threadIds =
+        command.getCommentsList().stream()
+            .filter(comment -> comment.getReplyToId() != 0)
+            .map(reply ->
+                view.getThreadMember(review.getNumber(), reply.getReplyToId()).getThreadId())
+            .collect(Collectors.toSet());
+    if (threadIds.isEmpty()) {
+      return List.of();
+    }
+    return view.listComments(review.getNumber()).stream()
+        .filter(comment -> threadIds.contains(comment.getThreadId()))
+        .map(Comment::getAuthor)
+        .toList();
+  }
+
+  private static String describeVerdict(Verdict verdict) {
+    return switch (verdict) {
+      case APPROVE -> "approved";
+      case REQUEST_CHANGES -> "requested changes";
+      case NO_VERDICT, UNRECOGNIZED -> "commented";
+    };
+  }
+
+  private Comment getEditableComment(long commentId) {
+    Comment comment = view.getComment(commentId);
+    String owner = ReviewChanges.getCommentOwner(context.view(), comment);
+    if (!owner.equals(context.site())) {
+      throw RefusedException.forOtherOwner("comment " + commentId, owner);
+    }
+    return comment;
+  }
+
+  private boolean isAuthor() {
+    return actor.getId() == review.getAuthor().getId();
+  }
+
+  private Comment.Builder createComment(String body, int revision) {
+    return Comment.newBuilder()
+        .setId(context.allocateId())
+        .setReviewNumber(review.getNumber())
+        .setAuthor(actor)
+        .setBody(body)
+        .setOwnerSite(context.writerSite())
+        .setRevision(revision)
+        .setCreated(WriteStamps.create(context));
+  }
+
+  @CanIgnoreReturnValue
+  private long emitComment(Comment.Builder comment) {
+    ReviewChanges.emit(
+        context, comment.getReviewNumber(), ReviewChange.newBuilder().setComment(comment));
+    return comment.getId();
+  }
+}

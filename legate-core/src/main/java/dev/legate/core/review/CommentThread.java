@@ -1,0 +1,18 @@
+package dev.legate.core.review;
+
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.ThreadResolution;
+import java.util.List;
+
+/**
+ * The comments at one position of a file.
+ *
+ * @param comments oldest first, never empty, without deleted ones
+ */
+public record CommentThread(
+    long id, CommentAnchor anchor, List<Comment> comments, ThreadResolution resolution) {
+  public boolean isResolved() {
+    return resolution.getResolved();
+  }
+}

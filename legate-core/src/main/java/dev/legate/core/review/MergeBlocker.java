@@ -1,0 +1,18 @@
+package dev.legate.core.review;
+
+/** One reason why a review cannot merge now. {@code message} is shown to users. */
+public record MergeBlocker(Kind kind, String message) {
+  /** The rule that the review does not meet. */
+  public enum Kind {
+    NOT_OPEN,
+    DRAFT,
+    TARGET_MISSING,
+    DEPENDENCY,
+    CHANGES_REQUESTED,
+    APPROVALS,
+    CODE_OWNERS,
+    STATUS,
+    CONFLICT,
+    SITE_DISCONNECTED
+  }
+}

@@ -1,0 +1,131 @@
+package dev.legate.core.review;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.MergeBlocker.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether a review may merge. The pages, the merge service and the state machine that
+ * commits the merge all evaluate these same rules.
+ */
+public final class MergeRules {
+  /** The subject of a refusal that is due to a {@link MergeBlocker}. */
+  public static final String BLOCKED_SUBJECT = "merge rules";
+
+  private MergeRules() {}
+
+  /** Returns the strictest combination of the protection rules that match the review's target. */
+  public static ProtectionRule getEffectiveRule(ProjectView project, Review review) {
+    List<ProtectionRule> rules = project.listProtectionRules(Reviews.getTargetRef(review));
+    return ProtectionRule.newBuilder()
+        .setRequiredApprovals(
+            rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0))
+        .setRequireCodeOwners(rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
+        .addAllRequiredStatuses(
+            rules.stream()
+                .flatMap(rule -> rule.getRequiredStatusesList().stream())
+                .distinct()
+                .toList())
+        .build();
+  }
+
+  /** Returns every rule that {@code review} does not meet. Conflicts are the caller's concern. */
+  public static List<MergeBlocker> listBlockers(ReviewView view, Review review, VoteTally tally) {
+    if (!Reviews.isOpen(review)) {
+      return List.of(
+          new MergeBlocker(Kind.NOT_OPEN, "the review is " + Reviews.formatState(review)));
+    }
+    ProtectionRule rule = getEffectiveRule(view.project(), review);
+    List<MergeBlocker> blockers = new ArrayList<>();
+    if (review.getDraft()) {
+      blockers.add(new MergeBlocker(Kind.DRAFT, "the review is a draft"));
+    }
+    if (view.project().refs().find(Reviews.getTargetRef(review)).isEmpty()) {
+      blockers.add(
+          new MergeBlocker(
+              Kind.TARGET_MISSING,
+              "the target branch %s does not exist".formatted(review.getTargetBranch())));
+    }
+    blockers.addAll(listVoteBlockers(rule, tally));
+    blockers.addAll(listStatusBlockers(view, review, rule));
+    return blockers;
+  }
+
+  /** Refuses with {@code CONFLICT} and {@link #BLOCKED_SUBJECT} if there is any blocker. */
+  public static void requireNoBlockers(Review review, List<MergeBlocker> blockers) {
+    if (!blockers.isEmpty()) {
+      throw createRefusal(review, blockers);
+    }
+  }
+
+  public static RefusedException createRefusal(Review review, List<MergeBlocker> blockers) {
+    String reasons = blockers.stream().map(MergeBlocker::message).collect(Collectors.joining("; "));
+    return new RefusedException(
+        Refusal.newBuilder()
+            .setCode(Code.CONFLICT)
+            .setSubject(BLOCKED_SUBJECT)
+            .setMessage("review #%d cannot be merged: %s".formatted(review.getNumber(), reasons))
+            .build());
+  }
+
+  private static List<MergeBlocker> listVoteBlockers(ProtectionRule rule, VoteTally tally) {
+    List<MergeBlocker> blockers = new ArrayList<>();
+    for (ReviewUser objector : tally.getObjectorsList()) {
+      blockers.add(
+          new MergeBlocker(Kind.CHANGES_REQUESTED, objector.getLogin() + " requested changes"));
+    }
+    if (tally.getApproversCount() < rule.getRequiredApprovals()) {
+      blockers.add(
+          new MergeBlocker(
+              Kind.APPROVALS,
+              "the review has %d of %d required approvals"
+                  .formatted(tally.getApproversCount(), rule.getRequiredApprovals())));
+    }
+    if (rule.getRequireCodeOwners() && !tally.getCodeOwnersChecked()) {
+      blockers.add(
+          new MergeBlocker(Kind.CODE_OWNERS, "the target now requires code owners' approval"));
+    }
+    for (String problem : tally.getCodeOwnerProblemsList()) {
+      blockers.add(new MergeBlocker(Kind.CODE_OWNERS, problem));
+    }
+    return blockers;
+  }
+
+  private static List<MergeBlocker> listStatusBlockers(
+      ReviewView view, Review review, ProtectionRule rule) {
+    if (rule.getRequiredStatusesCount() == 0) {
+      return List.of();
+    }
+    List<CommitStatus> statuses = view.listLatestStatuses(Reviews.getHeadId(review));
+    List<MergeBlocker> blockers = new ArrayList<>();
+    for (String context : rule.getRequiredStatusesList()) {
+      Optional<CommitStatus.State> state =
+          statuses.stream()
+              .filter(status -> status.getContext().equalsIgnoreCase(context))
+              .map(CommitStatus::getState)
+              .findFirst();
+      if (!state.equals(Optional.of(CommitStatus.State.SUCCESS))) {
+        String description =
+            state
+                .map(value -> "reports " + value.name().toLowerCase(Locale.ROOT))
+                .orElse("is missing");
+        blockers.add(
+            new MergeBlocker(
+                Kind.STATUS, "the required status %s %s".formatted(context, description)));
+      }
+    }
+    return blockers;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.Refs;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps the reviews and comments of a retired site that returned, as changes of the primary.
+ *
+ * <p>The site was fenced, so nothing that could permit a merge is kept: no vote, status, merge or
+ * request to merge when ready.
+ */
+final class ReviewRescue {
+  private final CommandContext context;
+  private final ReviewView view;
+  private final String retiredSite;
+
+  ReviewRescue(CommandContext context, String retiredSite) {
+    this.context = context;
+    this.view = new ReviewView(context.view());
+    this.retiredSite = retiredSite;
+  }
+
+  void rescueChange(ReviewChange change) {
+    switch (change.getKindCase()) {
+      case UPDATE -> rescueReview(change.getUpdate().getReview());
+      case COMMENT -> rescueComment(change.getComment());
+      case RESOLUTION -> ReviewChanges.emit(context, change.getNumber(), change.toBuilder());
+      case ATTENTION, STATUS, AUTO_MERGE, EVENT, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void rescueReview(Review late) {
+    Optional<Review> current = view.findReview(late.getNumber());
+    String notice = "recovered from the retired site " + retiredSite;
+    if (current.isEmpty()) {
+      Leases.setRow(context, Scopes.ofReview(late.getNumber()), context.site());
+      adoptVersion(late, Review.getDefaultInstance());
+    } else if (isNextVersion(late, current.get())) {
+      adoptVersion(late, current.get());
+    } else if (view.hasRevisionWithHead(current.get(), Reviews.getHeadId(late))) {
+      notice = "an edit made at the retired site %s was not applied".formatted(retiredSite);
+    } else {
+      notice = "a revision %s is at %s".formatted(notice, createRescueRef(late));
+    }
+    Review review = view.getReview(late.getNumber());
+    ReviewEvents.emit(context, review, ReviewEvent.Kind.RESCUED, notice);
+    notifyUsers(
+        review.getNumber(), List.of(review.getAuthor(), Reviews.toUser(context.actor())), notice);
+  }
+
+  /** A review that follows a branch cannot take a revision that the branch did not get. */
+  private boolean isNextVersion(Review late, Review current) {
+    return late.getVersion() == current.getVersion() + 1
+        && late.getPreviousUpdate().equals(current.getUpdated())
+        && !Reviews.followsBranch(current)
+        && current.getState() != Review.State.MERGED
+        && view.getOwner(current).equals(context.site());
+  }
+
+  private void adoptVersion(Review late, Review current) {
+    Review.Builder review =
+        late.toBuilder()
+            .setDetached(!late.getSourceBranch().isEmpty())
+            .clearVotes()
+            .addAllVotes(current.getVotesList());
+    // The merge moved only a rescue ref.
+    if (late.getState() == Review.State.MERGED) {
+      review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
+    }
+    ReviewChanges.emit(
+        context,
+        late.getNumber(),
+        ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
+  }
+
+  private String createRescueRef(Review late) {
+    // Users cannot write refs/changes/, so no rescued ref has this name.
+    String revisionRef =
+        Reviews.formatRevisionRef(late.getNumber(), late.getCurrentRevision().getNumber());
+    String name = RefNames.RESCUE_PREFIX + retiredSite + revisionRef.substring("refs".length());
+    Refs.update(context, name, context.view().refs().getObjectId(name), Reviews.getHeadId(late));
+    return name;
+  }
+
+  private void rescueComment(Comment late) {
+    Optional<Comment> current = view.findComment(late.getId());
+    if (current.isPresent()
+        && (current.get().getDeleted()
+            || WriteStamps.ORDER.compare(current.get().getEdited(), late.getEdited()) > 0)) {
+      return;
+    }
+    ReviewChanges.emit(
+        context,
+        late.getReviewNumber(),
+        ReviewChange.newBuilder().setComment(late.toBuilder().setOwnerSite(context.site())));
+    notifyUsers(
+        late.getReviewNumber(),
+        List.of(late.getAuthor()),
+        "your comment was recovered from the retired site " + retiredSite);
+  }
+
+  private void notifyUsers(int number, List<ReviewUser> users, String notice) {
+    AttentionSet attention = new AttentionSet(context, number);
+    users.stream().filter(user -> user.getId() != 0).forEach(user -> attention.add(user, notice));
+    attention.emitChanges();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.legate.core.review;
+
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewActivity;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.ThreadResolution;
+
+/** The stored form of reviews. Each comment names the parts of the key. */
+final class ReviewTables {
+  /** (number). */
+  static final Table<Review> REVIEWS = Table.ofMessages(0x20, Review.parser());
+
+  /** (number, revision). */
+  static final Table<Revision> REVISIONS = Table.ofMessages(0x21, Revision.parser());
+
+  /** (number, logical time, site, index within the record). */
+  static final Table<ReviewEvent> EVENTS = Table.ofMessages(0x22, ReviewEvent.parser());
+
+  /** (number, comment ID). */
+  static final Table<Comment> COMMENTS = Table.ofMessages(0x23, Comment.parser());
+
+  /** (number, thread ID). */
+  static final Table<ThreadResolution> RESOLUTIONS =
+      Table.ofMessages(0x24, ThreadResolution.parser());
+
+  /** (number, user ID). */
+  static final Table<Attention> ATTENTION = Table.ofMessages(0x25, Attention.parser());
+
+  /** (number). */
+  static final Table<ReviewActivity> ACTIVITY = Table.ofMessages(0x26, ReviewActivity.parser());
+
+  /** (commit ID, logical time, site). */
+  static final Table<CommitStatus> STATUSES = Table.ofMessages(0x27, CommitStatus.parser());
+
+  /** (number, site). */
+  static final Table<AutoMerge> AUTO_MERGES = Table.ofMessages(0x28, AutoMerge.parser());
+
+  /** A key of {@link ReviewIndex}; the value is a review number. */
+  static final Table<Long> INDEX = Table.ofLongs(0x29);
+
+  /** (label); the value is the label. Holds every label that a review ever had. */
+  static final Table<String> LABELS = Table.ofStrings(0x2a);
+
+  /** Site-local: (number) of each review for which this site has an active auto-merge. */
+  static final Table<Long> LOCAL_AUTO_MERGES = Table.ofLongs(0xa0);
+
+  /** Shard-wide: (project ID) of each project with a row in {@link #LOCAL_AUTO_MERGES}. */
+  static final Table<Long> AUTO_MERGE_PROJECTS = Table.ofLongs(0xa1);
+
+  private ReviewTables() {}
+}

@@ -1,0 +1,273 @@
+package dev.legate.core.review;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewActivity;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.ThreadResolution;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Reads a project's reviews, comments and commit statuses. */
+public final class ReviewView {
+  private static final Comparator<Comment> COMMENT_ORDER =
+      Comparator.comparing(Comment::getCreated, WriteStamps.ORDER)
+          .thenComparingLong(Comment::getId);
+
+  private final ProjectView project;
+  private final Tables tables;
+
+  public ReviewView(ProjectView project) {
+    this.project = project;
+    this.tables = project.tables();
+  }
+
+  /** Returns the IDs of a shard's projects in which the local site has an active auto-merge. */
+  public static List<Long> listAutoMergeProjects(KeyValueReader shard) {
+    return new Tables(shard, ShardView.SHARD_TABLES_ID)
+        .list(ReviewTables.AUTO_MERGE_PROJECTS, Key.EMPTY);
+  }
+
+  public ProjectView project() {
+    return project;
+  }
+
+  public Optional<Review> findReview(int number) {
+    return tables.find(ReviewTables.REVIEWS, Key.of(number));
+  }
+
+  /** Returns the review, or refuses with {@code NOT_FOUND}. */
+  public Review getReview(int number) {
+    return findReview(number)
+        .orElseThrow(() ->
+            new RefusedException(Code.NOT_FOUND, "review #%d does not exist".formatted(number)));
+  }
+
+  /** Returns the site that holds the review's lease. */
+  public String getOwner(Review review) {
+    return project.leases().getOwner(Reviews.getScope(review));
+  }
+
+  /** Visits reviews in the order of creation until the visitor returns false. */
+  public void scanByCreationTime(StateFilter filter, ScanOrder order, Predicate<Review> visitor) {
+    scanIndex(ReviewIndex.byCreationTime(filter), order, visitor);
+  }
+
+  /** Visits all reviews in the order of their last activity until the visitor returns false. */
+  public void scanByUpdateTime(ScanOrder order, Predicate<Review> visitor) {
+    scanIndex(ReviewIndex.BY_UPDATE_TIME, order, visitor);
+  }
+
+  public List<Review> listOpenBySource(String branch) {
+    return listIndexed(ReviewIndex.openBySource(branch));
+  }
+
+  public List<Review> listOpenByTarget(String branch) {
+    return listIndexed(ReviewIndex.openByTarget(branch));
+  }
+
+  /** Returns the reviews that have a revision whose head is {@code commitId}. */
+  public List<Review> listByHead(String commitId) {
+    return listIndexed(ReviewIndex.byHead(commitId));
+  }
+
+  /** Returns the other reviews to the same target that the same upload identifies. */
+  public List<Review> listDuplicates(Review review) {
+    if (!review.getSourceBranch().isEmpty()
+        || !(Reviews.isSingleCommit(review) || Reviews.isOpen(review))) {
+      return List.of();
+    }
+    Key prefix =
+        Reviews.isSingleCommit(review)
+            ? ReviewIndex.byChangeId(review.getChangeId())
+            : ReviewIndex.openByTopic(review.getAuthor().getId(), review.getTopic());
+    return listIndexed(prefix).stream()
+        .filter(other -> other.getNumber() != review.getNumber())
+        .filter(other -> other.getTargetBranch().equals(review.getTargetBranch()))
+        .toList();
+  }
+
+  /** Returns the review with those below and above it, in the order in which they merge. */
+  public List<Review> listStack(Review review) {
+    return new ReviewStack(this).listAround(review);
+  }
+
+  /** Returns the open reviews that must merge before {@code review}, in that order. */
+  public List<Review> listOpenDependencies(Review review) {
+    return new ReviewStack(this).listOpenDependencies(review);
+  }
+
+  public List<Revision> listRevisions(int number) {
+    return tables.list(ReviewTables.REVISIONS, Key.of(number));
+  }
+
+  /** Returns a revision, the current one for 0, or refuses with {@code NOT_FOUND}. */
+  public Revision getRevision(Review review, int revision) {
+    if (revision == 0) {
+      return review.getCurrentRevision();
+    }
+    return tables
+        .find(ReviewTables.REVISIONS, Key.of(review.getNumber()).add(revision))
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.NOT_FOUND,
+                "review #%d has no revision %d".formatted(review.getNumber(), revision)));
+  }
+
+  /** Returns the events in {@link WriteStamps#ORDER}. */
+  public List<ReviewEvent> listEvents(int number) {
+    return tables.list(ReviewTables.EVENTS, Key.of(number));
+  }
+
+  public ReviewActivity getActivity(int number) {
+    return tables
+        .find(ReviewTables.ACTIVITY, Key.of(number))
+        .orElse(ReviewActivity.getDefaultInstance());
+  }
+
+  /** Returns the comments of all kinds that are not deleted, in {@link WriteStamps#ORDER}. */
+  public List<Comment> listComments(int number) {
+    return tables.list(ReviewTables.COMMENTS, Key.of(number)).stream()
+        .filter(comment -> !comment.getDeleted())
+        .sorted(COMMENT_ORDER)
+        .toList();
+  }
+
+  public List<Comment> listComments(int number, Comment.Kind kind) {
+    return listComments(number).stream().filter(comment -> comment.getKind() == kind).toList();
+  }
+
+  /** Returns a comment that is not deleted, or refuses with {@code NOT_FOUND}. */
+  public Comment getComment(long commentId) {
+    return findComment(commentId)
+        .filter(comment -> !comment.getDeleted())
+        .orElseThrow(() ->
+            new RefusedException(Code.NOT_FOUND, "comment %d does not exist".formatted(commentId)));
+  }
+
+  /** Returns a comment, even a deleted one. */
+  public Optional<Comment> findComment(long commentId) {
+    return tables
+        .find(ReviewTables.INDEX, ReviewIndex.byComment(commentId))
+        .flatMap(number -> tables.find(ReviewTables.COMMENTS, Key.of(number).add(commentId)));
+  }
+
+  /** Returns an inline comment of the review, even a deleted one, or refuses. */
+  public Comment getThreadMember(int number, long commentId) {
+    return tables
+        .find(ReviewTables.COMMENTS, Key.of(number).add(commentId))
+        .filter(comment -> comment.getKind() == Comment.Kind.INLINE)
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.NOT_FOUND,
+                "review #%d has no inline comment %d".formatted(number, commentId)));
+  }
+
+  /** Returns the inline threads, oldest first. */
+  public List<CommentThread> listThreads(int number) {
+    Map<Long, ThreadResolution> resolutions = new HashMap<>();
+    tables
+        .list(ReviewTables.RESOLUTIONS, Key.of(number))
+        .forEach(resolution -> resolutions.put(resolution.getThreadId(), resolution));
+    return listComments(number, Comment.Kind.INLINE).stream()
+        .collect(
+            Collectors.groupingBy(Comment::getThreadId, LinkedHashMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(thread ->
+            new CommentThread(
+                thread.getKey(),
+                thread.getValue().getFirst().getAnchor(),
+                List.copyOf(thread.getValue()),
+                resolutions.getOrDefault(thread.getKey(), ThreadResolution.getDefaultInstance())))
+        .toList();
+  }
+
+  /** Returns the users whose turn it is. Closing a review ends all earlier turns. */
+  public List<Attention> listAttention(int number) {
+    long closingTime = getReview(number).getClosed().getLogicalTime();
+    return tables.list(ReviewTables.ATTENTION, Key.of(number)).stream()
+        .filter(entry -> entry.getRequired() && entry.getStamp().getLogicalTime() > closingTime)
+        .toList();
+  }
+
+  /** Returns the active requests to merge when ready, at most one for each site. */
+  public List<AutoMerge> listAutoMerges(Review review) {
+    return tables.list(ReviewTables.AUTO_MERGES, Key.of(review.getNumber())).stream()
+        .filter(request -> isActive(review, request))
+        .toList();
+  }
+
+  public Optional<AutoMerge> findAutoMerge(Review review, String site) {
+    return tables
+        .find(ReviewTables.AUTO_MERGES, Key.of(review.getNumber()).add(site))
+        .filter(request -> isActive(review, request));
+  }
+
+  /** Returns the reviews for which the local site has an active request to merge when ready. */
+  public List<Review> listLocalAutoMergeReviews() {
+    return loadReviews(tables.list(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY));
+  }
+
+  /** Returns all statuses of a commit, newest first. */
+  public List<CommitStatus> listStatuses(String commitId) {
+    return tables.list(ReviewTables.STATUSES, Key.of(commitId)).reversed();
+  }
+
+  /** Returns the status that counts for each context. Contexts ignore case, as on GitHub. */
+  public List<CommitStatus> listLatestStatuses(String commitId) {
+    Map<String, CommitStatus> byContext = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    listStatuses(commitId).forEach(status -> byContext.putIfAbsent(status.getContext(), status));
+    return List.copyOf(byContext.values());
+  }
+
+  /** Returns every label that a review of the project ever had. */
+  public List<String> listLabels() {
+    return tables.list(ReviewTables.LABELS, Key.EMPTY);
+  }
+
+  boolean hasRevisionWithHead(Review review, String commitId) {
+    return tables
+        .find(ReviewTables.INDEX, ReviewIndex.byHead(commitId).add(review.getNumber()))
+        .isPresent();
+  }
+
+  List<Review> listIndexed(Key prefix) {
+    return loadReviews(tables.list(ReviewTables.INDEX, prefix));
+  }
+
+  private List<Review> loadReviews(List<Long> numbers) {
+    return numbers.stream().map(number -> getReview(number.intValue())).toList();
+  }
+
+  private void scanIndex(Key prefix, ScanOrder order, Predicate<Review> visitor) {
+    tables.scan(
+        ReviewTables.INDEX, prefix, order, number -> visitor.test(getReview(number.intValue())));
+  }
+
+  private boolean isActive(Review review, AutoMerge request) {
+    return project.findSite(request.getStamp().getSite()).filter(SiteState::getRetired).isEmpty()
+        && !request.getCanceled()
+        && request.getMergeEpoch() == review.getMergeEpoch();
+  }
+}

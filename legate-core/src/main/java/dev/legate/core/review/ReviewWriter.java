@@ -1,0 +1,372 @@
+package dev.legate.core.review;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewEvent.Kind;
+import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.proto.ReviewResult;
+import dev.legate.core.proto.ReviewResult.Outcome;
+import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Vote;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Builds the next version of one review at its owner, with the events that explain it. */
+final class ReviewWriter {
+  private final CommandContext context;
+  private final Review previous;
+  private final Review.Builder review;
+  private final ReviewUser actor;
+  private final AttentionSet attention;
+  private final List<ReviewEvent.Builder> events = new ArrayList<>();
+
+  private ReviewWriter(CommandContext context, Review previous, Review.Builder review) {
+    this.context = context;
+    this.previous = previous;
+    this.review = review;
+    this.actor = Reviews.toUser(context.actor());
+    this.attention = new AttentionSet(context, review.getNumber());
+  }
+
+  /** Starts a change of {@code review}, or refuses with {@code NOT_OWNER}. */
+  static ReviewWriter open(CommandContext context, Review review) {
+    context.requireOwner(Reviews.getScope(review));
+    return new ReviewWriter(context, review, review.toBuilder());
+  }
+
+  /** Starts a review from {@code defaults}, which {@code properties} override. */
+  static ReviewWriter create(
+      CommandContext context,
+      Review.Builder defaults,
+      ReviewEdit properties,
+      Revision.Builder revision) {
+    Review.Builder review =
+        defaults
+            .setNumber(context.allocateReviewNumber())
+            .setId(context.allocateId())
+            .setAuthor(Reviews.toUser(context.actor()))
+            .setCreated(WriteStamps.create(context))
+            .setDraft(properties.getDraft());
+    if (properties.hasTitle()) {
+      review.setTitle(properties.getTitle().strip());
+    }
+    if (properties.hasDescription()) {
+      review.setDescription(properties.getDescription());
+    }
+    if (properties.hasTargetBranch()) {
+      review.setTargetBranch(properties.getTargetBranch());
+    }
+    if (!Reviews.followsBranch(review)) {
+      Leases.setRow(context, Reviews.getScope(review), context.site());
+    }
+    ReviewWriter writer = new ReviewWriter(context, Review.getDefaultInstance(), review);
+    writer.requireValidTarget();
+    writer.addRevision(revision);
+    writer.applyEdit(properties);
+    return writer;
+  }
+
+  void addRevision(Revision.Builder revision) {
+    Reviews.requireOpen(review);
+    int number = review.getCurrentRevision().getNumber() + 1;
+    review
+        .setMergeEpoch(review.getMergeEpoch() + 1)
+        .setCurrentRevision(
+            revision
+                .setNumber(number)
+                .setTargetBranch(review.getTargetBranch())
+                .setTargetTipId(context.view().refs().getObjectId(Reviews.getTargetRef(review)))
+                .setUploader(actor)
+                .setCreated(WriteStamps.create(context)));
+    addEvent(number == 1 ? Kind.OPENED : Kind.REVISION_ADDED, "");
+    attention.remove(actor);
+    notifyReviewers(review.getReviewersList(), "uploaded revision " + number);
+  }
+
+  void applyEdit(ReviewEdit edit) {
+    boolean reopened = edit.hasClosed() && !edit.getClosed() && !Reviews.isOpen(review);
+    if (reopened) {
+      reopen();
+    }
+    if (edit.hasTargetBranch() && !edit.getTargetBranch().equals(review.getTargetBranch())) {
+      retarget(edit.getTargetBranch());
+    } else if (reopened) {
+      requireValidTarget();
+    }
+    editText(edit);
+    if (edit.hasDraft() && edit.getDraft() != review.getDraft()) {
+      setDraft(edit.getDraft());
+    }
+    if (edit.hasDeleteSourceBranch()) {
+      review.setDeleteSourceBranch(edit.getDeleteSourceBranch());
+    }
+    edit.getRemovedReviewersList().forEach(this::removeReviewer);
+    edit.getAddedReviewersList().forEach(this::requestReviewer);
+    editLabels(edit);
+    if (edit.getDismissedVoterId() != 0) {
+      dismissVote(edit.getDismissedVoterId());
+    }
+    if (edit.getClosed() && review.getState() != Review.State.CLOSED) {
+      close(Review.State.CLOSED);
+      addEvent(Kind.CLOSED, "");
+    }
+  }
+
+  /** Replaces the actor's vote and makes the actor a reviewer. */
+  void castVote(Vote.Builder vote) {
+    Reviews.requireOpen(review);
+    List<Vote> others = listVotesExcept(actor.getId());
+    review.clearVotes().addAllVotes(others).addVotes(vote.setUser(actor));
+    if (findReviewerIndex(actor) < 0) {
+      review.addReviewers(actor);
+    }
+  }
+
+  void markMerged(String commitId) {
+    close(Review.State.MERGED);
+    review.setMergeCommitId(commitId);
+    addEvent(Kind.MERGED, commitId);
+  }
+
+  /** Makes the review its own lease scope, because its source branch is gone. */
+  void detach() {
+    Leases.setRow(context, Scopes.ofReview(review.getNumber()), context.site());
+    review.setDetached(true);
+    addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
+    if (Reviews.isOpen(review)) {
+      applyEdit(ReviewEdit.newBuilder().setClosed(true).build());
+    }
+  }
+
+  /** Emits the new version, if anything changed, and returns its entry in the command's result. */
+  @CanIgnoreReturnValue
+  ReviewResult.Builder commit() {
+    Outcome outcome = classifyOutcome();
+    if (outcome != Outcome.UNCHANGED) {
+      checkLimits();
+      ReviewUpdate.Builder update =
+          ReviewUpdate.newBuilder()
+              .setReview(
+                  review
+                      .setVersion(previous.getVersion() + 1)
+                      .setPreviousUpdate(previous.getUpdated())
+                      .setUpdated(WriteStamps.create(context)));
+      for (ReviewEvent.Builder event : events) {
+        update.addEvents(ReviewEvents.complete(context, event, update.getEventsCount()));
+      }
+      ReviewChanges.emit(context, review.getNumber(), ReviewChange.newBuilder().setUpdate(update));
+    }
+    attention.emitChanges();
+    return addResult(context, review).setOutcome(outcome);
+  }
+
+  /** Reports {@code review} as unchanged in the command's result. */
+  @CanIgnoreReturnValue
+  static ReviewResult.Builder addResult(CommandContext context, ReviewOrBuilder review) {
+    return context
+        .result()
+        .addReviewsBuilder()
+        .setNumber(review.getNumber())
+        .setTitle(review.getTitle())
+        .setRevision(review.getCurrentRevision().getNumber())
+        .setDraft(review.getDraft());
+  }
+
+  private Outcome classifyOutcome() {
+    if (previous.getVersion() == 0) {
+      return Outcome.CREATED;
+    }
+    if (review.getState() != previous.getState() && !Reviews.isOpen(review)) {
+      return review.getState() == Review.State.MERGED ? Outcome.MERGED : Outcome.CLOSED;
+    }
+    if (review.getCurrentRevision().getNumber() != previous.getCurrentRevision().getNumber()) {
+      return Outcome.REVISION_ADDED;
+    }
+    return review.build().equals(previous) ? Outcome.UNCHANGED : Outcome.UPDATED;
+  }
+
+  private void checkLimits() {
+    ReviewLimits.checkNotBlank("title", review.getTitle());
+    ReviewLimits.checkLine("title", review.getTitle(), ReviewLimits.MAX_TITLE_LENGTH);
+    ReviewLimits.checkLine("topic", review.getTopic(), ReviewLimits.MAX_NAME_LENGTH);
+    ReviewLimits.checkBody("description", review.getDescription());
+  }
+
+  private void editText(ReviewEdit edit) {
+    if (edit.hasTitle() && !edit.getTitle().strip().equals(review.getTitle())) {
+      addEvent(Kind.RENAMED, review.getTitle());
+      review.setTitle(edit.getTitle().strip());
+    }
+    if (edit.hasDescription() && !edit.getDescription().equals(review.getDescription())) {
+      addEvent(Kind.DESCRIPTION_EDITED, "");
+      review.setDescription(edit.getDescription());
+    }
+    if (edit.hasTopic()) {
+      review.setTopic(edit.getTopic());
+    }
+  }
+
+  private void retarget(String branch) {
+    Reviews.requireOpen(review);
+    addEvent(Kind.RETARGETED, review.getTargetBranch());
+    review.setTargetBranch(branch);
+    requireValidTarget();
+    // The same head is a different change against another target, so it is a new revision.
+    Revision.Builder revision = review.getCurrentRevision().toBuilder();
+    if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
+      addRevision(revision);
+    } else {
+      review.setCurrentRevision(
+          revision
+              .setTargetBranch(branch)
+              .setTargetTipId(context.view().refs().getObjectId(Reviews.getTargetRef(review))));
+    }
+  }
+
+  private void requireValidTarget() {
+    String target = review.getTargetBranch();
+    if (context.view().refs().find(Reviews.getTargetRef(review)).isEmpty()) {
+      throw new RefusedException(
+          Code.INVALID, "the target branch %s does not exist".formatted(target));
+    }
+    if (!Reviews.followsBranch(review)) {
+      return;
+    }
+    if (target.equals(review.getSourceBranch())) {
+      throw new RefusedException(
+          Code.INVALID,
+          "%s cannot be both the source and the target of a review".formatted(target));
+    }
+    for (Review other : new ReviewView(context.view()).listOpenBySource(review.getSourceBranch())) {
+      if (other.getNumber() != review.getNumber() && other.getTargetBranch().equals(target)) {
+        throw new RefusedException(
+            Code.ALREADY_EXISTS,
+            "review #%d from %s to %s is already open"
+                .formatted(other.getNumber(), review.getSourceBranch(), target));
+      }
+    }
+  }
+
+  private void setDraft(boolean draft) {
+    Reviews.requireOpen(review);
+    review.setDraft(draft);
+    addEvent(draft ? Kind.MARKED_DRAFT : Kind.MARKED_READY, "");
+    if (draft) {
+      review.getReviewersList().forEach(attention::remove);
+    }
+    notifyReviewers(review.getReviewersList(), "marked the review as ready");
+  }
+
+  private void close(Review.State state) {
+    Reviews.requireOpen(review);
+    review
+        .setState(state)
+        .setMergeEpoch(review.getMergeEpoch() + 1)
+        .setClosed(WriteStamps.create(context))
+        .setClosedBy(actor);
+  }
+
+  private void reopen() {
+    if (review.getState() == Review.State.MERGED) {
+      throw new RefusedException(
+          Code.INVALID,
+          "review #%d is merged and cannot be reopened".formatted(review.getNumber()));
+    }
+    review.setState(Review.State.OPEN).clearClosed().clearClosedBy();
+    addEvent(Kind.REOPENED, "");
+    notifyReviewers(review.getReviewersList(), "reopened the review");
+    if (Reviews.followsBranch(review)) {
+      String tipId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
+      if (!tipId.equals(Reviews.getHeadId(review))) {
+        addRevision(Revision.newBuilder().setHeadId(tipId));
+      }
+    }
+  }
+
+  private void requestReviewer(ReviewUser user) {
+    // Scripts pass a team's whole list, which includes whoever is pushing.
+    if (user.getId() == review.getAuthor().getId()) {
+      return;
+    }
+    if (findReviewerIndex(user) < 0) {
+      review.addReviewers(user);
+      ReviewLimits.checkCount(
+          "reviewers", review.getReviewersCount(), ReviewLimits.MAX_REVIEWER_COUNT);
+      addEvent(Kind.REVIEWER_ADDED, user.getLogin());
+    }
+    notifyReviewers(List.of(user), "requested a review");
+  }
+
+  /** Leaves the user's vote, so that an author cannot remove an objection. */
+  private void removeReviewer(ReviewUser user) {
+    int index = findReviewerIndex(user);
+    if (index >= 0) {
+      review.removeReviewers(index);
+      addEvent(Kind.REVIEWER_REMOVED, user.getLogin());
+      attention.remove(user);
+    }
+  }
+
+  private int findReviewerIndex(ReviewUser user) {
+    return Iterables.indexOf(review.getReviewersList(), other -> other.getId() == user.getId());
+  }
+
+  private void dismissVote(long voterId) {
+    Reviews.requireOpen(review);
+    review.getVotesList().stream()
+        .map(Vote::getUser)
+        .filter(voter -> voter.getId() == voterId)
+        .forEach(voter -> addEvent(Kind.VOTE_DISMISSED, voter.getLogin()));
+    List<Vote> others = listVotesExcept(voterId);
+    review.clearVotes().addAllVotes(others);
+  }
+
+  private List<Vote> listVotesExcept(long userId) {
+    return review.getVotesList().stream().filter(vote -> vote.getUser().getId() != userId).toList();
+  }
+
+  private void editLabels(ReviewEdit edit) {
+    List<String> oldLabels = List.copyOf(review.getLabelsList());
+    Set<String> labels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    if (!edit.getReplaceLabels()) {
+      labels.addAll(oldLabels);
+    }
+    edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
+    for (String label : edit.getAddedLabelsList()) {
+      ReviewLimits.checkNotBlank("label", label);
+      ReviewLimits.checkLine("label", label, ReviewLimits.MAX_NAME_LENGTH);
+      labels.add(label.strip());
+    }
+    ReviewLimits.checkCount("labels", labels.size(), ReviewLimits.MAX_LABEL_COUNT);
+    review.clearLabels().addAllLabels(labels);
+    oldLabels.stream()
+        .filter(label -> !labels.contains(label))
+        .forEach(label -> addEvent(Kind.LABEL_REMOVED, label));
+    labels.stream()
+        .filter(label -> !oldLabels.contains(label))
+        .forEach(label -> addEvent(Kind.LABEL_ADDED, label));
+  }
+
+  private void notifyReviewers(List<ReviewUser> reviewers, String action) {
+    if (Reviews.isOpen(review) && !review.getDraft()) {
+      attention.addOthers(reviewers, action);
+    }
+  }
+
+  private void addEvent(Kind kind, String detail) {
+    events.add(ReviewEvents.describe(review, kind, detail));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.legate.core.review;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.ref.RefNames;
+import java.util.Locale;
+
+/** Properties and names that follow from a review. */
+public final class Reviews {
+  private Reviews() {}
+
+  public static boolean isOpen(ReviewOrBuilder review) {
+    return review.getState() == Review.State.OPEN;
+  }
+
+  /** Returns whether the review has a source branch that still exists. */
+  public static boolean followsBranch(ReviewOrBuilder review) {
+    return !review.getSourceBranch().isEmpty() && !review.getDetached();
+  }
+
+  /** Returns whether the review covers only its head commit, not that commit's ancestors. */
+  public static boolean isSingleCommit(ReviewOrBuilder review) {
+    return !review.getChangeId().isEmpty();
+  }
+
+  /** Returns the lease scope whose owner writes the review. */
+  public static String getScope(ReviewOrBuilder review) {
+    return followsBranch(review) ? getSourceRef(review) : Scopes.ofReview(review.getNumber());
+  }
+
+  public static String getSourceRef(ReviewOrBuilder review) {
+    return RefNames.BRANCH_PREFIX + review.getSourceBranch();
+  }
+
+  public static String getTargetRef(ReviewOrBuilder review) {
+    return RefNames.BRANCH_PREFIX + review.getTargetBranch();
+  }
+
+  public static String getHeadId(ReviewOrBuilder review) {
+    return review.getCurrentRevision().getHeadId();
+  }
+
+  public static String formatHeadRef(int number) {
+    return RefNames.PULL_PREFIX + number + "/head";
+  }
+
+  public static String formatRevisionRef(int number, int revision) {
+    return String.format(
+        Locale.ROOT, "%s%02d/%d/%d", RefNames.CHANGES_PREFIX, number % 100, number, revision);
+  }
+
+  /** Returns "open", "closed" or "merged". */
+  public static String formatState(ReviewOrBuilder review) {
+    return review.getState().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Refuses with {@code CONFLICT} unless {@code expectedHeadId} is empty or the review's head. */
+  public static void requireHead(ReviewOrBuilder review, String expectedHeadId) {
+    if (!expectedHeadId.isEmpty() && !expectedHeadId.equalsIgnoreCase(getHeadId(review))) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the head of review #%d is %s, expected %s"
+              .formatted(review.getNumber(), getHeadId(review), expectedHeadId));
+    }
+  }
+
+  static void requireOpen(ReviewOrBuilder review) {
+    if (!isOpen(review)) {
+      throw new RefusedException(
+          Code.INVALID, "review #%d is %s".formatted(review.getNumber(), formatState(review)));
+    }
+  }
+
+  static ReviewUser toUser(Actor actor) {
+    return ReviewUser.newBuilder().setId(actor.getUserId()).setLogin(actor.getLogin()).build();
+  }
+}
