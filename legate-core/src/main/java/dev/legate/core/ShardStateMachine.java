@@ -91,13 +91,19 @@ public final class ShardStateMachine {
           ProjectSnapshots.install(
               buffer, site, command.getProjectId(), command.getInstallSnapshot());
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
+      case PURGE_PROJECT -> {
+        LogRetention.preparePurge(tables, site);
+        log.setStreamFault("", false);
+      }
       default -> {
         return writeRecord(tables, command);
       }
     }
     return accept(
         List.of(),
-        command.hasPruneObjects() || (command.hasInstallSnapshot() && command.hasObjects()));
+        command.hasPruneObjects()
+            || command.hasPurgeProject()
+            || (command.hasInstallSnapshot() && command.hasObjects()));
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {

@@ -28,6 +28,10 @@ public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
     this.base = base;
   }
 
+  public boolean isEmpty() {
+    return mutations.isEmpty();
+  }
+
   /** Replays the mutations in key order. */
   public void writeTo(KeyValueWriter writer) {
     mutations.forEach((key, value) ->

@@ -1,11 +1,14 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +69,24 @@ public final class LogRetention {
     }
   }
 
+  /** Removes a deleted project from the shard's age indexes, once no site needs its log. */
+  public static void preparePurge(MutableTables tables, String site) {
+    ProjectView view = new ProjectView(tables, site);
+    LogView log = view.log();
+    LogState state = log.state();
+    if (!view.isClosedEverywhere()
+        || state.getOutboxesMap().values().stream()
+            .anyMatch(outbox -> outbox.getPendingRecords() > 0)) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "project %d is still open or has undelivered records".formatted(view.projectId()));
+    }
+    log.find(state.getPayloadTrimmedPosition() + 1)
+        .ifPresent(oldest -> deleteAgeIndex(tables, ShardView.OLDEST_PAYLOADS, oldest.record()));
+    log.find(state.getTrimmedPosition() + 1)
+        .ifPresent(oldest -> deleteAgeIndex(tables, ShardView.OLDEST_RECORDS, oldest.record()));
+  }
+
   /** Enters the project in the shard's age indexes when {@code record} is its oldest entry. */
   static void indexIfOldest(
       MutableTables tables, LogState stateBeforeAppend, ProjectRecord record) {
@@ -97,9 +118,7 @@ public final class LogRetention {
     }
     expired.forEach(delete);
     long lastPosition = expired.getLast().position();
-    tables
-        .withProject(ShardView.SHARD_TABLES_ID)
-        .delete(ageIndex, createAgeKey(expired.getFirst().record()));
+    deleteAgeIndex(tables, ageIndex, expired.getFirst().record());
     log.find(lastPosition + 1).ifPresent(oldest -> putAgeIndex(tables, ageIndex, oldest.record()));
     return lastPosition;
   }
@@ -109,6 +128,11 @@ public final class LogRetention {
     tables
         .withProject(ShardView.SHARD_TABLES_ID)
         .put(ageIndex, createAgeKey(record), record.getProjectId());
+  }
+
+  private static void deleteAgeIndex(
+      MutableTables tables, Table<Long> ageIndex, ProjectRecord record) {
+    tables.withProject(ShardView.SHARD_TABLES_ID).delete(ageIndex, createAgeKey(record));
   }
 
   private static Key createAgeKey(ProjectRecord record) {

@@ -1,0 +1,224 @@
+package dev.legate.testing.simulation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.Outcome;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.ApplyRecord;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sites of one project, and the steps that the simulator and the model search share. */
+final class Installation {
+  static final List<String> SITE_NAMES = List.of("frankfurt", "bangalore", "austin");
+
+  private final List<SimulatedSite> sites;
+  private final Ledger ledger;
+  private long recordCount;
+
+  private Installation(List<SimulatedSite> sites, Ledger ledger) {
+    this.sites = new ArrayList<>(sites);
+    this.ledger = ledger;
+  }
+
+  /** Creates a project that {@code siteCount} sites have applied and backed up. */
+  static Installation create(int siteCount) {
+    Installation installation = new Installation(List.of(), new Ledger());
+    for (int index = 0; index < siteCount; index++) {
+      installation.addSite();
+    }
+    SimulatedSite primary = installation.primary();
+    installation.execute(
+        primary,
+        Commands.createPush(
+            Commands.createUpdate(primary.view(), "refs/heads/main", Commands.formatObjectId(-1))));
+    installation.drainStreams();
+    installation.sites.forEach(SimulatedSite::createBackup);
+    return installation;
+  }
+
+  Installation copy() {
+    return new Installation(sites.stream().map(SimulatedSite::copy).toList(), ledger.copy());
+  }
+
+  List<SimulatedSite> sites() {
+    return sites;
+  }
+
+  SimulatedSite primary() {
+    return sites.getFirst();
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  /** Returns the count of records that the sites have appended to their logs. */
+  long recordCount() {
+    return recordCount;
+  }
+
+  SimulatedSite getSite(String name) {
+    return sites.get(SITE_NAMES.indexOf(name));
+  }
+
+  List<SimulatedSite> listPeers(SimulatedSite site) {
+    return site.equals(primary()) ? sites.subList(1, sites.size()) : List.of(primary());
+  }
+
+  boolean isRetired(SimulatedSite site) {
+    return primary().view().findSite(site.name()).filter(SiteState::getRetired).isPresent();
+  }
+
+  List<SimulatedSite> listActiveSites() {
+    return sites.stream().filter(site -> !isRetired(site)).toList();
+  }
+
+  void addSite() {
+    sites.add(new SimulatedSite(SITE_NAMES.get(sites.size())));
+    execute(
+        primary(),
+        Command.newBuilder()
+            .setJoinSites(JoinSites.newBuilder().addAllSites(SITE_NAMES.subList(0, sites.size()))));
+  }
+
+  @CanIgnoreReturnValue
+  Outcome execute(SimulatedSite site, Command.Builder command) {
+    Outcome outcome = site.apply(command);
+    Refusal refusal = outcome.result().getRefusal();
+    Violation.check(
+        refusal.getCode() != Code.STREAM_FAULT
+            && !refusal.getMessage().startsWith("internal error"),
+        "%s failed on %s: %s",
+        site.name(),
+        command.getKindCase(),
+        refusal.getMessage());
+    recordCount += outcome.records().size();
+    for (LoggedRecord logged : outcome.records()) {
+      if (logged.record().getOrigin().equals(site.name()) && !site.isRecovering()) {
+        ledger.addRecord(logged.record());
+      }
+    }
+    return outcome;
+  }
+
+  @CanIgnoreReturnValue
+  Outcome deliverRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
+    return execute(
+        receiver,
+        Command.newBuilder()
+            .setApplyRecord(
+                ApplyRecord.newBuilder()
+                    .setSender(sender.name())
+                    .setEncodedRecord(logged.encoded())
+                    .setRecovering(receiver.isRecovering())));
+  }
+
+  /** Delivers the first record that {@code receiver} lacks; returns whether it was applied. */
+  @CanIgnoreReturnValue
+  boolean deliverNextRecord(SimulatedSite sender, SimulatedSite receiver) {
+    if (isRetired(receiver)) {
+      return false;
+    }
+    if (sender.view().log().needsSnapshot(getReceived(receiver, sender))) {
+      installSnapshot(sender, receiver);
+      return true;
+    }
+    return listMissingRecords(sender, getReceived(receiver, sender), 1).stream()
+        .anyMatch(logged -> !deliverRecord(sender, receiver, logged).records().isEmpty());
+  }
+
+  private void installSnapshot(SimulatedSite sender, SimulatedSite receiver) {
+    ProjectSnapshotChunk chunk = null;
+    while (chunk == null || !chunk.getLast()) {
+      chunk = ProjectSnapshots.readChunk(sender.view(), chunk, 4096);
+      RefusedException.requireAccepted(
+          execute(receiver, Command.newBuilder().setInstallSnapshot(chunk)).result());
+    }
+  }
+
+  static List<LoggedRecord> listMissingRecords(
+      SimulatedSite sender, VersionVector received, int limit) {
+    List<LoggedRecord> records = new ArrayList<>();
+    sender
+        .view()
+        .log()
+        .scanMissing(received, logged -> records.add(logged) && records.size() < limit);
+    return records;
+  }
+
+  void acknowledge(SimulatedSite site, SimulatedSite peer, VersionVector applied, boolean rewind) {
+    execute(
+        site,
+        Command.newBuilder()
+            .setAcknowledge(
+                Acknowledge.newBuilder()
+                    .setPeer(peer.name())
+                    .setApplied(applied)
+                    .setRewind(rewind)
+                    .setRecovering(site.isRecovering())));
+  }
+
+  /** Returns what {@code receiver} acknowledges to {@code sender}, rescued records included. */
+  static VersionVector getReceived(SimulatedSite receiver, SimulatedSite sender) {
+    return VersionVectors.advance(
+        receiver.getApplied(),
+        sender.name(),
+        StreamHead.newBuilder()
+            .setSequence(Retirement.getReceivedSequence(receiver.view(), sender.name()))
+            .build());
+  }
+
+  /** Destroys every disk of {@code site}, restores its backup and runs the handshakes. */
+  void restoreBackup(SimulatedSite site) {
+    site.restoreBackup();
+    ledger.removeDestroyedRecords(sites);
+    for (SimulatedSite peer : listPeers(site)) {
+      acknowledge(peer, site, site.getApplied(), true);
+      acknowledge(site, peer, peer.getApplied(), true);
+    }
+  }
+
+  /** Lets a restored site write again once it has every record that another site could hold. */
+  boolean finishRecoveryIfComplete(SimulatedSite site) {
+    boolean complete =
+        site.isRecovering()
+            && (site.equals(primary()) || !primary().isRecovering())
+            && listPeers(site).stream()
+                .allMatch(peer -> VersionVectors.covers(site.getApplied(), peer.getApplied()));
+    if (complete) {
+      site.finishRecovery();
+      execute(site, Command.newBuilder().setAdoptIncarnation(true));
+    }
+    return complete;
+  }
+
+  /** Runs healthy links until nothing is left to send. */
+  void drainStreams() {
+    boolean progressed = true;
+    while (progressed) {
+      progressed = false;
+      for (SimulatedSite site : sites) {
+        progressed |= finishRecoveryIfComplete(site);
+        for (SimulatedSite peer : listPeers(site)) {
+          while (deliverNextRecord(site, peer)) {
+            progressed = true;
+          }
+          acknowledge(site, peer, getReceived(peer, site), false);
+        }
+      }
+    }
+  }
+}

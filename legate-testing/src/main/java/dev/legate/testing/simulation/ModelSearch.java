@@ -1,0 +1,256 @@
+package dev.legate.testing.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * An exhaustive search over the real state machine: every sequence of up to a given count of
+ * operations, in every interleaving with the delivery of records. A cut is a delivery that is not
+ * taken; a crash loses nothing but a reply, so it appears as a retry and as redelivery.
+ *
+ * <p>Each state is checked for safety and for the idempotence of every retry and redelivery, and
+ * each state with nothing left to deliver for convergence.
+ */
+public final class ModelSearch {
+  private static final List<String> REF_NAMES = List.of("refs/heads/a", "refs/heads/a/b");
+  private static final List<String> SCOPES =
+      List.of(Scopes.ALL_BRANCHES, "refs/heads/a", "refs/heads/a/b");
+
+  /** States this close to the start are expanded in parallel. */
+  private static final int PARALLEL_DEPTH = 3;
+
+  /** {@code action} returns whether it changed the state. Deliveries have no {@code cost}. */
+  private record Step(String name, int cost, BiPredicate<Installation, List<Command>> action) {}
+
+  private record State(
+      Installation installation, List<Command> requests, List<String> trace, int budget) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Set<HashCode> visitedStates = ConcurrentHashMap.newKeySet();
+
+  private ModelSearch(List<String> sites) {
+    String primary = sites.getFirst();
+    for (String site : sites) {
+      addSiteSteps(site);
+    }
+    for (String replica : sites.subList(1, sites.size())) {
+      addLinkSteps(primary, replica);
+      addLinkSteps(replica, primary);
+      addCommand(
+          primary,
+          "reserves numbers for " + replica,
+          _ -> Commands.createReserve(replica, ReviewNumbers.MINIMUM_RESERVE + 1));
+      for (String scope : SCOPES) {
+        addCommand(
+            primary,
+            "grants " + scope + " to " + replica,
+            _ -> Commands.createGrant(scope, replica));
+        addCommand(replica, "releases " + scope, _ -> Command.newBuilder().setReleaseScope(scope));
+      }
+    }
+    SCOPES.forEach(scope ->
+        addCommand(primary, "recalls " + scope, _ -> Command.newBuilder().setRecallScope(scope)));
+    REF_NAMES.forEach(name ->
+        addCommand(
+            primary,
+            "protects " + name,
+            _ -> Commands.createProtect(RefNames.shortenBranch(name))));
+  }
+
+  /**
+   * Returns the count of distinct states.
+   *
+   * @throws Violation with the steps that lead to a broken promise
+   */
+  public static int search(int siteCount, int operationCount) {
+    ModelSearch search = new ModelSearch(Installation.SITE_NAMES.subList(0, siteCount));
+    search.expand(new State(Installation.create(siteCount), List.of(), List.of(), operationCount));
+    return search.visitedStates.size();
+  }
+
+  private void addSiteSteps(String site) {
+    for (String name : REF_NAMES) {
+      addCommand(
+          site,
+          "pushes " + name,
+          installation -> Commands.createPush(createUpdate(installation, site, name)));
+      addCommand(
+          site,
+          "deletes " + name,
+          installation -> Commands.createPush(createUpdate(installation, site, name).clearNewId()));
+    }
+    addCommand(
+        site,
+        "opens a review",
+        installation -> {
+          RefUpdate.Builder update = createUpdate(installation, site, "refs/for/main");
+          return Commands.createPush(Commands.requestReview(update, "I" + update.getNewId()));
+        });
+    steps.add(
+        new Step(
+            site + " is restored",
+            1,
+            (installation, _) -> {
+              installation.restoreBackup(installation.getSite(site));
+              return true;
+            }));
+    steps.add(
+        new Step(
+            site + " ends its recovery",
+            0,
+            (installation, _) ->
+                installation.finishRecoveryIfComplete(installation.getSite(site))));
+  }
+
+  private void addLinkSteps(String sender, String receiver) {
+    steps.add(
+        new Step(
+            sender + " delivers to " + receiver,
+            0,
+            (installation, _) ->
+                installation.deliverNextRecord(
+                    installation.getSite(sender), installation.getSite(receiver))));
+    for (String name : REF_NAMES) {
+      addCommand(
+          receiver,
+          "hands " + name + " to a forward from " + sender,
+          installation ->
+              Commands.createPush(createUpdate(installation, sender, name))
+                  .setForwarding(Commands.createForwarding(sender, HandoffPolicy.Mode.ALWAYS)));
+    }
+  }
+
+  private void addCommand(
+      String siteName, String description, Function<Installation, Command.Builder> factory) {
+    steps.add(
+        new Step(
+            siteName + " " + description,
+            1,
+            (installation, requests) -> {
+              SimulatedSite site = installation.getSite(siteName);
+              if (site.isRecovering()) {
+                return false;
+              }
+              Command command =
+                  factory
+                      .apply(installation)
+                      .setRequestId(Long.toHexString(deriveNonce(site)))
+                      .build();
+              requests.add(command);
+              return !installation.execute(site, command.toBuilder()).records().isEmpty();
+            }));
+  }
+
+  private static RefUpdate.Builder createUpdate(
+      Installation installation, String siteName, String name) {
+    SimulatedSite site = installation.getSite(siteName);
+    return Commands.createUpdate(site.view(), name, Commands.formatObjectId(deriveNonce(site)));
+  }
+
+  /** Depends only on the site's own stream, so that independent steps commute. */
+  private static long deriveNonce(SimulatedSite site) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putString(site.name(), UTF_8)
+        .putBytes(VersionVectors.getHead(site.getApplied(), site.name()).getHash().toByteArray())
+        .hash()
+        .asLong();
+  }
+
+  private void expand(State state) {
+    List<State> successors = new ArrayList<>();
+    boolean quiescent = true;
+    for (Step step : steps) {
+      if (step.cost() > state.budget()) {
+        continue;
+      }
+      State next =
+          new State(
+              state.installation().copy(),
+              new ArrayList<>(state.requests()),
+              new ArrayList<>(state.trace()),
+              state.budget() - step.cost());
+      next.trace().add(step.name());
+      if (runTraced(next, () -> step.action().test(next.installation(), next.requests()))) {
+        quiescent &= step.cost() > 0;
+        if (visitedStates.add(computeFingerprint(next))) {
+          successors.add(next);
+        }
+      }
+    }
+    checkPromises(state, quiescent);
+    (state.trace().size() < PARALLEL_DEPTH ? successors.parallelStream() : successors.stream())
+        .forEach(this::expand);
+  }
+
+  private static void checkPromises(State state, boolean quiescent) {
+    runTraced(
+        state,
+        () -> {
+          Installation installation = state.installation().copy();
+          Promises.checkSafety(installation, REF_NAMES);
+          checkIdempotence(installation.copy(), state.requests());
+          if (quiescent) {
+            installation.drainStreams();
+            Promises.checkConvergence(installation);
+          }
+          return true;
+        });
+  }
+
+  private static void checkIdempotence(Installation installation, List<Command> requests) {
+    for (SimulatedSite site : installation.sites()) {
+      for (LoggedRecord logged :
+          Installation.listMissingRecords(
+              site, VersionVector.getDefaultInstance(), Integer.MAX_VALUE)) {
+        Violation.check(
+            installation
+                .deliverRecord(installation.listPeers(site).getFirst(), site, logged)
+                .records()
+                .isEmpty(),
+            "P1: %s applied a record twice",
+            site.name());
+      }
+      // The ledger reports a second effect. A retried forward may arrive at any site.
+      requests.stream()
+          .filter(request -> request.hasForwarding() && !site.isRecovering())
+          .forEach(request -> installation.execute(site, request.toBuilder()));
+    }
+  }
+
+  private static HashCode computeFingerprint(State state) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putInt(state.budget());
+    state.installation().ledger().listReviewNumbers().forEach(hasher::putInt);
+    state.installation().sites().forEach(site -> site.addFingerprint(hasher));
+    return hasher.hash();
+  }
+
+  @CanIgnoreReturnValue
+  private static boolean runTraced(State state, Supplier<Boolean> action) {
+    try {
+      return action.get();
+    } catch (Violation e) {
+      throw new Violation(e.getMessage() + " after: " + String.join("; ", state.trace()), e);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.legate.testing.simulation;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.legate.core.Outcome;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.VersionVector;
+
+/** One site as the protocol sees it: the real state machine over an in-memory store. */
+final class SimulatedSite {
+  static final long PROJECT_ID = 1;
+
+  private final String name;
+  private final ShardStateMachine stateMachine;
+  private MemoryStore store = new MemoryStore();
+  private MemoryStore backup = new MemoryStore();
+  private int incarnation;
+  private boolean recovering;
+
+  /** The store is also referenced by a copy or a backup, and must be copied before a write. */
+  private boolean storeShared;
+
+  SimulatedSite(String name) {
+    this.name = name;
+    this.stateMachine = new ShardStateMachine(name, 1);
+  }
+
+  SimulatedSite copy() {
+    SimulatedSite copy = new SimulatedSite(name);
+    copy.store = store;
+    copy.backup = backup;
+    copy.incarnation = incarnation;
+    copy.recovering = recovering;
+    copy.storeShared = true;
+    storeShared = true;
+    return copy;
+  }
+
+  String name() {
+    return name;
+  }
+
+  ProjectView view() {
+    return new ProjectView(store, name, PROJECT_ID);
+  }
+
+  VersionVector getApplied() {
+    return view().log().getApplied();
+  }
+
+  boolean isRecovering() {
+    return recovering;
+  }
+
+  Outcome apply(Command.Builder command) {
+    WriteBuffer buffer = new WriteBuffer(store);
+    Outcome outcome =
+        stateMachine.apply(
+            buffer, command.setProjectId(PROJECT_ID).setIncarnation(incarnation).build());
+    if (storeShared && !buffer.isEmpty()) {
+      store = store.copy();
+      storeShared = false;
+    }
+    buffer.writeTo(store);
+    return outcome;
+  }
+
+  void createBackup() {
+    backup = store;
+    storeShared = true;
+  }
+
+  void restoreBackup() {
+    store = backup;
+    storeShared = true;
+    recovering = true;
+  }
+
+  void finishRecovery() {
+    recovering = false;
+    incarnation++;
+  }
+
+  /** Hashes the tables that all sites must agree on. */
+  HashCode hashSharedTables() {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    store.scan(
+        Table.encodeBound(PROJECT_ID, 0),
+        Table.encodeBound(PROJECT_ID, Table.FIRST_LOCAL_ID),
+        ScanOrder.ASCENDING,
+        (key, value) -> {
+          hasher.putBytes(key).putInt(value.length).putBytes(value);
+          return true;
+        });
+    return hasher.hash();
+  }
+
+  /** Adds all that decides this site's future: its state is a function of its log's order. */
+  void addFingerprint(Hasher hasher) {
+    hasher.putInt(incarnation).putBoolean(recovering);
+    view()
+        .log()
+        .scan(
+            1,
+            logged -> {
+              hasher.putBytes(logged.encoded().asReadOnlyByteBuffer());
+              return true;
+            });
+  }
+}

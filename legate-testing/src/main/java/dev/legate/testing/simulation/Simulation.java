@@ -1,0 +1,228 @@
+package dev.legate.testing.simulation;
+
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.TrimLog;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/**
+ * One seeded run of the real state machine at two or three sites under network faults, crashes and
+ * one kind of disaster. Safety is checked after every step, and convergence after healing.
+ */
+public final class Simulation {
+  private enum Disaster {
+    NONE,
+    RESTORE,
+    RETIREMENT,
+    LATE_JOIN
+  }
+
+  private static final int STEP_COUNT = 1000;
+
+  /** One step is one millisecond. Requests end long before their IDs are trimmed. */
+  private static final int REQUEST_TIMEOUT_MILLIS = 100;
+
+  private static final int RETENTION_MILLIS = 400;
+  private static final int MAX_RESTORE_COUNT = 8;
+
+  private final Random random;
+  private final Disaster disaster;
+  private final Installation installation;
+  private final SimulatedNetwork network;
+  private final Workload workload;
+  private final HandoffPolicy.Mode handoffMode;
+
+  // What a site keeps only in memory, and so loses in a crash.
+  private final List<SimulatedRequest> requests = new ArrayList<>();
+  private final Map<SimulatedNetwork.Route, VersionVector> sentVectors = new HashMap<>();
+
+  private long timeMillis;
+  private int restoreCount;
+
+  private Simulation(long seed) {
+    // Consecutive seeds would otherwise start with nearly equal draws.
+    random = new Random(new SplittableRandom(seed).nextLong());
+    workload = new Workload(random);
+    network = new SimulatedNetwork(random);
+    disaster = workload.choose(List.of(Disaster.values()));
+    handoffMode =
+        workload.choose(
+            List.of(
+                HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
+    installation = Installation.create(disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2));
+  }
+
+  /**
+   * Runs one seed and returns the count of requests that took effect.
+   *
+   * @throws Violation naming the seed and the step at which a promise was broken
+   */
+  public static int run(long seed) {
+    Simulation simulation = new Simulation(seed);
+    try {
+      simulation.runSteps();
+    } catch (Violation | RuntimeException e) {
+      throw new Violation(
+          "seed=%d, step=%d, disaster=%s: %s"
+              .formatted(seed, simulation.timeMillis, simulation.disaster, e.getMessage()),
+          e);
+    }
+    return simulation.installation.ledger().getRecords().size();
+  }
+
+  private void runSteps() {
+    for (timeMillis = 1; timeMillis <= STEP_COUNT; timeMillis++) {
+      long recordCount = installation.recordCount();
+      runStep();
+      if (installation.recordCount() != recordCount) {
+        Promises.checkSafety(installation, Workload.REF_NAMES);
+      }
+    }
+    installation.drainStreams();
+    Promises.checkSafety(installation, Workload.REF_NAMES);
+    Promises.checkConvergence(installation);
+  }
+
+  private void runStep() {
+    requests.removeIf(request ->
+        request.isFinished() || timeMillis - request.startMillis() > REQUEST_TIMEOUT_MILLIS);
+    SimulatedSite site = workload.choose(installation.sites());
+    var route = new SimulatedNetwork.Route(site, workload.choose(installation.listPeers(site)));
+    int percentile = random.nextInt(100);
+    if (percentile < 46) {
+      network.deliverMessage();
+    } else if (percentile < 60) {
+      sendRecords(route);
+    } else if (percentile < 65) {
+      sendAcknowledgement(route);
+    } else if (percentile < 88) {
+      startCommand(site, percentile < 81);
+    } else if (percentile < 94) {
+      if (!requests.isEmpty()) {
+        workload.choose(requests).startAttempt();
+      }
+    } else if (percentile < 97) {
+      boolean cut = random.nextInt(3) == 0;
+      network.setCut(route, cut);
+      network.setCut(route.reverse(), cut && random.nextBoolean());
+    } else if (percentile < 98) {
+      crash(site);
+    } else {
+      advanceDisaster(site);
+    }
+  }
+
+  private void startCommand(SimulatedSite site, boolean fromUser) {
+    if ((site.isRecovering() && !installation.finishRecoveryIfComplete(site))
+        || !site.view().exists()) {
+      return;
+    }
+    if (!fromUser) {
+      installation.execute(
+          site, workload.createOperatorCommand(site.view()).setTimeMillis(timeMillis));
+      return;
+    }
+    List<String> unreachableSites =
+        installation.listPeers(site).stream()
+            .filter(peer -> network.isCut(new SimulatedNetwork.Route(peer, site)))
+            .map(SimulatedSite::name)
+            .toList();
+    Command command =
+        workload
+            .createUserCommand(site.view(), unreachableSites)
+            .setRequestId("request-" + timeMillis)
+            .setTimeMillis(timeMillis)
+            .build();
+    SimulatedRequest request =
+        new SimulatedRequest(installation, network, site, command, handoffMode);
+    requests.add(request);
+    request.startAttempt();
+  }
+
+  private void sendRecords(SimulatedNetwork.Route route) {
+    if (installation.isRetired(route.receiver())) {
+      return;
+    }
+    LogView log = route.sender().view().log();
+    VersionVector acknowledged = log.getOutbox(route.receiver().name()).getAcknowledged();
+    if (log.needsSnapshot(acknowledged)) {
+      installation.deliverNextRecord(route.sender(), route.receiver());
+      return;
+    }
+    // The sender either pipelines ahead of the acknowledgements, or times out and goes back.
+    VersionVector sent =
+        random.nextBoolean()
+            ? acknowledged
+            : VersionVectors.merge(acknowledged, sentVectors.getOrDefault(route, acknowledged));
+    List<LoggedRecord> batch =
+        Installation.listMissingRecords(route.sender(), sent, 1 + random.nextInt(12));
+    for (LoggedRecord logged : batch) {
+      sent = VersionVectors.advance(sent, logged.record().getOrigin(), logged.computeHead());
+    }
+    sentVectors.put(route, sent);
+    if (!batch.isEmpty()) {
+      network.sendDatagram(
+          route,
+          () -> {
+            batch.forEach(
+                logged -> installation.deliverRecord(route.sender(), route.receiver(), logged));
+            sendAcknowledgement(route.reverse());
+          });
+    }
+  }
+
+  private void sendAcknowledgement(SimulatedNetwork.Route route) {
+    VersionVector received = Installation.getReceived(route.sender(), route.receiver());
+    network.sendDatagram(
+        route, () -> installation.acknowledge(route.receiver(), route.sender(), received, false));
+  }
+
+  private void crash(SimulatedSite site) {
+    requests.removeIf(request -> request.entrySite().equals(site));
+    sentVectors.keySet().removeIf(route -> route.touches(site));
+  }
+
+  private void advanceDisaster(SimulatedSite site) {
+    boolean due = timeMillis > STEP_COUNT / 2 && random.nextBoolean();
+    if (disaster == Disaster.RESTORE) {
+      backUpOrRestore(site);
+    } else if (due && disaster == Disaster.RETIREMENT) {
+      // An operator retires a site long after the last request to it has ended.
+      requests.clear();
+      installation.sites().forEach(network::dropMessages);
+      installation.execute(
+          installation.primary(),
+          Command.newBuilder().setRetireSite(Installation.SITE_NAMES.get(1)));
+    } else if (due && disaster == Disaster.LATE_JOIN && installation.sites().size() == 2) {
+      installation.addSite();
+    } else {
+      long cutoffMillis = timeMillis - RETENTION_MILLIS;
+      installation.execute(
+          site,
+          Command.newBuilder()
+              .setTrimLog(
+                  TrimLog.newBuilder()
+                      .setPayloadsBeforeMillis(cutoffMillis)
+                      .setRecordsBeforeMillis(cutoffMillis - random.nextInt(100))));
+    }
+  }
+
+  private void backUpOrRestore(SimulatedSite site) {
+    if (random.nextInt(3) == 0 && restoreCount++ < MAX_RESTORE_COUNT) {
+      crash(site);
+      network.dropMessages(site);
+      installation.restoreBackup(site);
+    } else if (!site.isRecovering()) {
+      site.createBackup();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.legate.testing.simulation;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Runs the simulator or the model search from the command line. */
+@CommandLine.Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    description = "Check the protocol between sites without a cluster.")
+public final class SimulationCommand {
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
+  }
+
+  @CommandLine.Command(
+      name = "seeds",
+      mixinStandardHelpOptions = true,
+      description = "Run seeded random schedules.")
+  int runSeeds(
+      @Option(names = "--first", defaultValue = "0") long firstSeed,
+      @Option(names = "--count", defaultValue = "1000") long seedCount) {
+    LongAdder writeCount = new LongAdder();
+    LongAdder failureCount = new LongAdder();
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            writeCount.add(Simulation.run(seed));
+          } catch (Violation e) {
+            failureCount.increment();
+            System.out.println(e.getMessage());
+          }
+        });
+    System.out.printf(
+        "%d seeds, %d committed writes, %d violations%n",
+        seedCount, writeCount.sum(), failureCount.sum());
+    return failureCount.sum() == 0 ? 0 : 1;
+  }
+
+  @CommandLine.Command(
+      name = "model",
+      mixinStandardHelpOptions = true,
+      description = "Search all schedules within bounds.")
+  void searchModel(
+      @Option(names = "--sites", defaultValue = "2", description = "2 or 3") int siteCount,
+      @Option(names = "--operations", defaultValue = "4") int operationCount) {
+    System.out.printf("%d states, no violation%n", ModelSearch.search(siteCount, operationCount));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.legate.testing.simulation;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.CommitMerge;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.VoteTally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Random commands over a few overlapping names, so that conflicts are frequent. */
+final class Workload {
+  static final List<String> REF_NAMES =
+      Stream.of(
+              "heads/main",
+              "heads/a",
+              "heads/a/b",
+              "heads/a/b/c",
+              "heads/a/d",
+              "heads/e",
+              "heads/bangalore/f",
+              "heads/austin/g",
+              "tags/v1")
+          .map(name -> "refs/" + name)
+          .toList();
+
+  private static final List<String> SCOPES =
+      List.of(
+          "refs/heads",
+          "refs/heads/a",
+          "refs/heads/a/b",
+          "refs/heads/a/b/c",
+          "refs/heads/e",
+          "refs/heads/main");
+  private static final List<String> PATTERNS = List.of("a", "a/b", "a/*", "a/**", "*", "main");
+
+  private final Random random;
+  private long objectCount;
+
+  Workload(Random random) {
+    this.random = random;
+  }
+
+  /** Returns a command that a user at the site of {@code view} could send. */
+  Command.Builder createUserCommand(ProjectView view, List<String> unreachableSites) {
+    Command.Builder command =
+        switch (random.nextInt(12)) {
+          case 0, 1 -> Commands.createPush(Commands.createUpdate(view, choose(REF_NAMES), ""));
+          case 2 -> Commands.createPush(createUpdate(view), createUpdate(view));
+          case 3 -> Commands.createPush(Commands.requestReview(createUpdate(view), ""));
+          case 4 -> {
+            RefUpdate.Builder update =
+                Commands.requestReview(
+                    Commands.createUpdate(view, "refs/for/main", createObjectId()),
+                    choose(List.of("", "I1", "I2", "I" + objectCount)));
+            update.getReviewUploadBuilder().addAllUnreachableSites(unreachableSites);
+            yield Commands.createPush(update);
+          }
+          case 5, 6, 7 -> Command.newBuilder().setReview(createReviewCommand(view));
+          default -> Commands.createPush(createUpdate(view));
+        };
+    return command.setActor(Commands.createActor(1 + random.nextInt(2)));
+  }
+
+  /** Returns a command that an operator or a background policy could send. */
+  Command.Builder createOperatorCommand(ProjectView view) {
+    String scope = choose(SCOPES);
+    if (!view.isPrimary()) {
+      return Command.newBuilder().setReleaseScope(scope);
+    }
+    String site = choose(view.state().getSitesList()).getName();
+    return switch (random.nextInt(14)) {
+      case 0, 1 -> Command.newBuilder().setRecallScope(scope);
+      case 2 -> Commands.createProtect(choose(PATTERNS));
+      case 3, 4 -> Command.newBuilder().setUnprotectPattern(choose(PATTERNS));
+      case 5 -> Commands.createReserve(site, random.nextInt(25));
+      case 6 ->
+          Command.newBuilder()
+              .setPinLease(
+                  LeasePin.newBuilder().setScope(scope).setSite(random.nextBoolean() ? site : ""));
+      case 7 -> Command.newBuilder().setSkipNumbersThrough(random.nextInt(80));
+      case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(12) == 0);
+      default -> Commands.createGrant(scope, site);
+    };
+  }
+
+  <T> T choose(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  private ReviewCommand.Builder createReviewCommand(ProjectView view) {
+    List<Review> reviews = new ArrayList<>();
+    List<Comment> comments = new ArrayList<>();
+    view.log()
+        .scanBackward(
+            Long.MAX_VALUE,
+            logged -> {
+              for (Change change : logged.record().getChangesList()) {
+                if (change.getReview().hasUpdate()) {
+                  reviews.add(change.getReview().getUpdate().getReview());
+                } else if (change.getReview().hasComment()) {
+                  comments.add(change.getReview().getComment());
+                }
+              }
+              return reviews.size() < 4;
+            });
+    Review review = reviews.isEmpty() ? Review.getDefaultInstance() : choose(reviews);
+    Comment comment = comments.isEmpty() ? Comment.getDefaultInstance() : choose(comments);
+    ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
+    return switch (random.nextInt(9)) {
+      case 0 -> command.setEdit(ReviewEdit.newBuilder().setClosed(random.nextBoolean()));
+      case 1 -> command.setPublish(PublishComments.newBuilder().setVerdict(Verdict.APPROVE));
+      case 2 ->
+          command.setAddStatus(
+              CommitStatus.newBuilder()
+                  .setCommitId(review.getCurrentRevision().getHeadId())
+                  .setContext("ci")
+                  .setStateValue(random.nextInt(3)));
+      case 3 ->
+          command
+              .setNumber(comment.getReviewNumber())
+              .setResolveThread(
+                  ThreadResolution.newBuilder()
+                      .setThreadId(comment.getThreadId())
+                      .setResolved(random.nextBoolean()));
+      case 4 -> command.setNumber(comment.getReviewNumber()).setDeleteCommentId(comment.getId());
+      case 5, 6 ->
+          command.setMerge(
+              CommitMerge.newBuilder()
+                  .setExpectedVersion(review.getVersion())
+                  .setOldTargetId(view.refs().getObjectId("refs/heads/main"))
+                  .setNewTargetId(createObjectId())
+                  .setTally(
+                      VoteTally.newBuilder()
+                          .addApprovers(ReviewUser.newBuilder().setId(3).setLogin("user3")))
+                  .setDeleteSourceBranch(random.nextBoolean()));
+      default ->
+          command.setPublish(
+              PublishComments.newBuilder()
+                  .addComments(
+                      NewComment.newBuilder()
+                          .setBody("Text")
+                          .setAnchor(
+                              CommentAnchor.newBuilder()
+                                  .setPath("file")
+                                  .setStartLine(1)
+                                  .setLine(1))));
+    };
+  }
+
+  private RefUpdate.Builder createUpdate(ProjectView view) {
+    return Commands.createUpdate(view, choose(REF_NAMES), createObjectId());
+  }
+
+  private String createObjectId() {
+    return Commands.formatObjectId(++objectCount);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.legate.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  @Test
+  void keepsPromisesInRandomSchedules() {
+    int writeCount = LongStream.range(0, 300).parallel().mapToInt(Simulation::run).sum();
+
+    assertThat(writeCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  void repeatsRunForSameSeed() {
+    assertThat(Simulation.run(7)).isEqualTo(Simulation.run(7));
+  }
+
+  @Test
+  void keepsPromisesInAllShortSchedulesOfTwoSites() {
+    assertThat(ModelSearch.search(2, 3)).isGreaterThan(1000);
+  }
+
+  @Test
+  void keepsPromisesInAllShortSchedulesOfThreeSites() {
+    assertThat(ModelSearch.search(3, 2)).isGreaterThan(1000);
+  }
+}
