@@ -1,0 +1,38 @@
+package dev.legate.testing.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** A request and, if it was acknowledged, its response. Otherwise the response fields are empty. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+sealed interface Action {
+  /** A push, which is atomic if it has several {@code changes}. */
+  record Push(List<RefChange> changes, boolean discardsCommits) implements Action {}
+
+  record ReadRef(String ref, String id) implements Action {}
+
+  record ReadRefHistory(String ref, List<RefChange> changes) implements Action {}
+
+  /** A fetch of a commit that the site had advertised; {@code defect} is empty if it is whole. */
+  record Fetch(String ref, String id, String defect) implements Action {}
+
+  /** A push that opens a review with a unique {@code title}. */
+  record OpenReview(String title, int number) implements Action {}
+
+  /** A read of a review, whose {@code title} is empty if it was not found. */
+  record ReadReview(int number, String title, boolean merged) implements Action {}
+
+  /** A comment or a vote with a unique {@code body}. Repeats share an idempotency key. */
+  record Comment(int number, String body, long id) implements Action {}
+
+  /** A read of the comments and votes of a review. */
+  record ReadComments(int number, List<String> bodies) implements Action {}
+
+  /**
+   * The only attempt to merge a review, which {@code ownerSite} owns, into the protected branch.
+   */
+  record Merge(int number, String ownerSite, String commitId) implements Action {}
+
+  /** A request to lease {@code scope} to {@code site}, which may own it unless it is unused. */
+  record MoveLease(String scope, String site, boolean unusedScope) implements Action {}
+}

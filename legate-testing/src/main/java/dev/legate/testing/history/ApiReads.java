@@ -1,0 +1,30 @@
+package dev.legate.testing.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestProject;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The REST reads that both the clients and the final inspection make. */
+final class ApiReads {
+  private ApiReads() {}
+
+  static List<RefChange> readRefHistory(RestClient api, TestProject project, String ref) {
+    JsonNode entries =
+        api.getAllPages(project.legateApiPath("/ref-history?ref=" + RestClient.encode(ref)));
+    return entries
+        .valueStream()
+        .map(
+            entry -> new RefChange(ref, entry.path("oldId").asText(), entry.path("newId").asText()))
+        .toList();
+  }
+
+  /** Returns the comments of a review, followed by its votes. */
+  static List<ProjectState.Comment> readComments(RestClient api, TestProject project, int number) {
+    return Stream.of("/issues/" + number + "/comments", "/pulls/" + number + "/reviews")
+        .flatMap(path -> api.getAllPages(project.apiPath(path)).valueStream())
+        .map(item -> new ProjectState.Comment(item.path("id").asLong(), item.path("body").asText()))
+        .toList();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.legate.testing.history;
+
+import dev.legate.testing.client.FetchedPack;
+import dev.legate.testing.client.HttpStatusException;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.RemoteErrorException;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.history.Action.Fetch;
+import dev.legate.testing.history.Action.MoveLease;
+import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.ReadRef;
+import dev.legate.testing.history.Action.ReadRefHistory;
+import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Pushes, reads and fetches a few branches that the clients of all sites compete for. */
+final class BranchClient {
+  /** Branch names change at this interval, which bounds their histories and repeats creation. */
+  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(30);
+
+  private static final int SMALL_FILE_BYTES = 1024;
+  private static final int LARGE_FILE_BYTES = 640 * 1024;
+  private static final Pattern MISSING_OBJECT = Pattern.compile("(?i)not valid|missing|corrupt");
+
+  private final ClientContext context;
+  private final Workspace workspace;
+  private final TestUser user;
+
+  BranchClient(ClientContext context) {
+    this.context = context;
+    workspace = context.workspace();
+    user = workspace.author();
+  }
+
+  /** Returns a name in a site's scope or in no scope. Some names conflict as directory and file. */
+  String drawRef() {
+    long generation = context.recorder().getElapsedNanos() / GENERATION_INTERVAL.toNanos();
+    TestSite site =
+        context.drawPercent(70) ? context.site() : context.drawElement(workspace.cluster().sites());
+    String scope = context.drawPercent(50) ? "shared" : site.name();
+    String suffix = context.drawElement(List.of("a", "a", "a", "b", "b/c"));
+    return "refs/heads/%s/g%d-%s".formatted(scope, generation, suffix);
+  }
+
+  void pushOneRef() {
+    pushAndReadBack(List.of(drawRef()));
+  }
+
+  void pushAtomically() {
+    String ref = drawRef();
+    pushAndReadBack(List.of(ref, ref + "-pair"));
+  }
+
+  void fetchRef() {
+    TestProject project = context.drawProject();
+    Operation<ReadRef> read = readRef(project, drawRef());
+    String ref = read.action().ref();
+    String id = read.action().id();
+    if (read.wasAcknowledged() && !id.equals(RefChange.ABSENT)) {
+      ClientSession session = context.openSession(project);
+      session.execute(new Fetch(ref, id, ""), () -> new Fetch(ref, id, findDefect(session, id)));
+    }
+  }
+
+  void readRefHistory() {
+    ClientSession session = context.openSession(context.drawProject());
+    String ref = context.drawPercent(10) ? Workspace.PROTECTED_REF : drawRef();
+    session.execute(
+        new ReadRefHistory(ref, List.of()),
+        () ->
+            new ReadRefHistory(
+                ref, ApiReads.readRefHistory(session.api(user), session.project(), ref)));
+  }
+
+  /** Forces a handoff of a contended branch, or grants a replica a name that the primary owns. */
+  void moveLease() {
+    List<TestSite> sites = workspace.cluster().sites();
+    String unusedScope =
+        "refs/heads/%s/%s".formatted(sites.getFirst().name(), context.drawUniqueName());
+    MoveLease move =
+        context.drawPercent(25)
+            ? new MoveLease(unusedScope, sites.getLast().name(), /* unusedScope= */ true)
+            : new MoveLease(drawRef(), context.drawElement(sites).name(), /* unusedScope= */ false);
+    ClientSession session = context.openSession(context.drawProject());
+    session.execute(
+        move,
+        () -> {
+          session
+              .api(workspace.cluster().admin())
+              .put(
+                  session.project().legateApiPath("/leases"),
+                  Map.of("scope", move.scope(), "site", move.site()));
+          return move;
+        });
+  }
+
+  Operation<ReadRef> readRef(TestProject project, String ref) {
+    ClientSession session = context.openSession(project);
+    return session.execute(
+        new ReadRef(ref, ""),
+        () -> {
+          // The two advertisements are cached separately, so both are checked.
+          Map<String, ObjectId> refs =
+              context.drawPercent(20)
+                  ? session.smartHttp(user).listRefsForPush()
+                  : session.smartHttp(user).listRefs(ref);
+          return new ReadRef(ref, refs.getOrDefault(ref, ObjectId.zeroId()).name());
+        });
+  }
+
+  static PushReport requireAcknowledged(PushReport report) throws NotAcknowledgedException {
+    if (!report.isAcknowledged()) {
+      String reasons = report.rejections().values().toString();
+      throw new NotAcknowledgedException(Outcome.ofRejection(reasons), reasons);
+    }
+    return report;
+  }
+
+  private void pushAndReadBack(List<String> refs) {
+    TestProject project = context.drawProject();
+    boolean discardsCommits = context.drawPercent(15);
+    boolean isDeletion = discardsCommits && refs.size() == 1 && context.drawPercent(40);
+    PackBuilder pack = new PackBuilder();
+    List<RefCommand> commands = new ArrayList<>();
+    for (String ref : refs) {
+      Operation<ReadRef> read = readRef(project, ref);
+      if (!read.wasAcknowledged()) {
+        return;
+      }
+      ObjectId oldId = ObjectId.fromString(read.action().id());
+      boolean exists = !oldId.equals(ObjectId.zeroId());
+      ObjectId parentId = exists && !discardsCommits ? oldId : workspace.root().id();
+      ObjectId newId = exists && isDeletion ? ObjectId.zeroId() : createCommit(pack, parentId);
+      commands.add(new RefCommand(ref, oldId, newId));
+    }
+    Push push = new Push(commands.stream().map(BranchClient::toChange).toList(), discardsCommits);
+    ClientSession session = context.openSession(project);
+    session.execute(
+        push,
+        () -> {
+          boolean isAtomic = commands.size() > 1;
+          requireAcknowledged(
+              session.smartHttp(user).push(commands, isAtomic, pack.build(), List.of()));
+          return push;
+        });
+    readRef(project, refs.getFirst());
+  }
+
+  private ObjectId createCommit(PackBuilder pack, ObjectId parentId) {
+    byte[] content =
+        context.drawBytes(context.drawPercent(1) ? LARGE_FILE_BYTES : SMALL_FILE_BYTES);
+    return new SyntheticCommit(parentId, workspace.root().files())
+        .createChild(pack, "data", content, "Replace the data")
+        .id();
+  }
+
+  private String findDefect(ClientSession session, String id) throws IOException {
+    FetchedPack pack;
+    try {
+      pack = session.smartHttp(user).fetch(List.of(ObjectId.fromString(id)), List.of());
+    } catch (RemoteErrorException | HttpStatusException e) {
+      if (MISSING_OBJECT.matcher(e.toString()).find()) {
+        return e.toString();
+      }
+      throw e;
+    }
+    try {
+      pack.verify();
+      return "";
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  private static RefChange toChange(RefCommand command) {
+    return new RefChange(command.ref(), command.oldId().name(), command.newId().name());
+  }
+}

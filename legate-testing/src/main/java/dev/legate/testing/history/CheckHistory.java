@@ -1,0 +1,70 @@
+package dev.legate.testing.history;
+
+import dev.legate.cli.local.ClusterDescriptor;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line of the history checker. */
+@Command(
+    name = "scripts/run-tool history.CheckHistory",
+    description = "Check Legate's promises under faults. Exits with 1 on any violation.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class CheckHistory implements Callable<Integer> {
+  @Option(names = "--minutes", description = "Minimum duration of the phase with faults.")
+  private int minutes = 5;
+
+  @Option(names = "--clients", description = "Concurrent clients, divided among the sites.")
+  private int clientCount = 48;
+
+  @Option(names = "--think-millis", description = "Mean pause between the steps of a client.")
+  private int thinkMillis = 500;
+
+  @Option(names = "--seed", description = "Seed of the workload and the fault schedule.")
+  private long seed = 1;
+
+  @Option(names = "--output", description = "Directory for the history, the report and node logs.")
+  private Path outputDirectory = Path.of("target", "history");
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "The cluster.json of a running cluster, into which you inject the faults.")
+  private @Nullable Path descriptorFile;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new CheckHistory()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Files.createDirectories(outputDirectory);
+    ClusterClient cluster =
+        descriptorFile == null
+            ? HistoryRun.configureCluster().parentDirectory(outputDirectory).start()
+            : new ClusterClient(ClusterDescriptor.read(descriptorFile));
+    HistoryRun.Settings settings =
+        new HistoryRun.Settings(
+            Duration.ofMinutes(minutes), clientCount, Duration.ofMillis(thinkMillis), seed);
+    Report report = HistoryRun.execute(cluster, settings, outputDirectory);
+    Files.writeString(outputDirectory.resolve("report.txt"), report.format());
+    System.out.print(report.format());
+    if (!report.violations().isEmpty()) {
+      // The nodes end with this process, and their data stays for diagnosis.
+      return 1;
+    }
+    if (cluster instanceof TestCluster ownCluster) {
+      ownCluster.close();
+    }
+    return 0;
+  }
+}

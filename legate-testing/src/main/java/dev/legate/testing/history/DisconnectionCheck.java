@@ -1,0 +1,61 @@
+package dev.legate.testing.history;
+
+import dev.legate.testing.history.Action.Merge;
+import dev.legate.testing.history.Action.MoveLease;
+import dev.legate.testing.history.Action.Push;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** No operation that began and ended within one cut acted on a guess about the other site. */
+final class DisconnectionCheck extends Check {
+  DisconnectionCheck(History history) {
+    super(history);
+  }
+
+  @Override
+  void run() {
+    for (Fault fault : history.faults()) {
+      if (fault.kind() == Fault.Kind.CUT_LINK) {
+        List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
+        History cut = new History(history.primarySite(), covered, List.of(fault), List.of());
+        checkSingleWriter(cut);
+        checkMerges(cut);
+        checkLeaseMoves(cut);
+      }
+    }
+  }
+
+  private void checkSingleWriter(History cut) {
+    Map<ProjectKey<String>, Operation<Push>> firstPushes = new HashMap<>();
+    for (Operation<Push> push : cut.selectAcknowledged(Push.class)) {
+      for (RefChange change : push.action().changes()) {
+        Operation<Push> first = firstPushes.putIfAbsent(push.qualify(change.ref()), push);
+        if (first != null && !first.site().equals(push.site())) {
+          report(Promise.P2, "Two sites wrote one ref during a cut", first, push, cut.faults());
+        }
+      }
+    }
+  }
+
+  private void checkMerges(History cut) {
+    for (Operation<Merge> merge : cut.selectAcknowledged(Merge.class)) {
+      if (!merge.site().equals(cut.primarySite())
+          || !merge.action().ownerSite().equals(cut.primarySite())) {
+        report(
+            Promise.P5,
+            "A merge that needs both sites succeeded during a cut",
+            merge,
+            cut.faults());
+      }
+    }
+  }
+
+  private void checkLeaseMoves(History cut) {
+    for (Operation<MoveLease> move : cut.selectAcknowledged(MoveLease.class)) {
+      if (move.action().unusedScope()) {
+        report(Promise.P5, "A lease moved during a cut", move, cut.faults());
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.legate.testing.history;
+
+/** How a request ended, as its client saw it. */
+enum Outcome {
+  ACKNOWLEDGED,
+  /** The server said that the request had no effect. */
+  REFUSED,
+  /** The server said so, or the connection failed. A write may or may not take effect. */
+  UNKNOWN,
+  /** No answer came within {@link ClientSession#TIMEOUT}, which is far longer than any fault. */
+  TIMED_OUT;
+
+  /** Classifies the {@code message} with which a server rejected a request. */
+  static Outcome ofRejection(String message) {
+    return message.contains("outcome unknown") ? UNKNOWN : REFUSED;
+  }
+
+  static Outcome ofHttpError(int status, String body) {
+    return status / 100 == 4 || status == 503 ? ofRejection(body) : UNKNOWN;
+  }
+}

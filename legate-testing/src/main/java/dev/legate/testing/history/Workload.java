@@ -1,0 +1,41 @@
+package dev.legate.testing.history;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The mix of requests that one simulated user sends. */
+final class Workload {
+  private final List<Runnable> weightedSteps = new ArrayList<>();
+  private final ClientContext context;
+  private final Duration meanThinkTime;
+
+  Workload(ClientContext context, ReviewPool pool, Path cloneDirectory, Duration meanThinkTime) {
+    this.context = context;
+    this.meanThinkTime = meanThinkTime;
+    BranchClient branches = new BranchClient(context);
+    ReviewClient reviews = new ReviewClient(context, pool);
+    addStep(34, branches::pushOneRef);
+    addStep(5, branches::pushAtomically);
+    addStep(3, new StockGitClient(context, branches, cloneDirectory)::cloneAndPush);
+    addStep(15, branches::fetchRef);
+    addStep(6, branches::readRefHistory);
+    addStep(6, branches::moveLease);
+    addStep(12, reviews::openReview);
+    addStep(14, reviews::addComment);
+    addStep(5, reviews::mergeReview);
+  }
+
+  void runStep() {
+    context.drawElement(weightedSteps).run();
+    long thinkNanos = (long) (context.random().nextExponential() * meanThinkTime.toNanos());
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(thinkNanos));
+  }
+
+  private void addStep(int weight, Runnable step) {
+    weightedSteps.addAll(Collections.nCopies(weight, step));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.legate.testing.history;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the history of one project. Operations run one after another unless stated otherwise. */
+final class HistoryBuilder {
+  static final String PRIMARY = "frankfurt";
+  static final String REPLICA = "bangalore";
+  static final String PROJECT = "acme/api";
+
+  private final List<Operation<?>> operations = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final Map<String, List<RefChange>> histories = new HashMap<>();
+  private final List<ProjectState.Review> reviews = new ArrayList<>();
+  private final List<ProjectState> laggingStates = new ArrayList<>();
+  private long nowNanos;
+
+  HistoryBuilder() {
+    apply(new RefChange(Workspace.PROTECTED_REF, RefChange.ABSENT, "root"));
+  }
+
+  void acknowledge(String site, Action action) {
+    add(site, action, Outcome.ACKNOWLEDGED);
+  }
+
+  void add(String site, Action action, Outcome outcome) {
+    operations.add(
+        new Operation<>(site, site, PROJECT, ++nowNanos, ++nowNanos, action, outcome, ""));
+  }
+
+  /** Makes the next operation concurrent with the previous one. */
+  void overlapNext() {
+    nowNanos -= 2;
+  }
+
+  void duringCut(Runnable addOperations) {
+    long startNanos = ++nowNanos;
+    addOperations.run();
+    faults.add(new Fault(Fault.Kind.CUT_LINK, "link", startNanos, ++nowNanos));
+  }
+
+  /** Appends to the final state. */
+  void apply(RefChange... changes) {
+    for (RefChange change : changes) {
+      histories.computeIfAbsent(change.ref(), _ -> new ArrayList<>()).add(change);
+    }
+  }
+
+  void addFinalReview(int number, String title, boolean merged, ProjectState.Comment... comments) {
+    reviews.add(new ProjectState.Review(number, title, merged, List.of(comments)));
+  }
+
+  /** Makes the replica's final state miss everything that is applied afterwards. */
+  void freezeReplica() {
+    laggingStates.add(createState(REPLICA));
+  }
+
+  History build() {
+    List<ProjectState> states = new ArrayList<>(laggingStates);
+    states.addFirst(createState(PRIMARY));
+    return new History(PRIMARY, operations, faults, states);
+  }
+
+  private ProjectState createState(String node) {
+    Map<String, String> refs = new HashMap<>();
+    Map<String, List<RefChange>> copies = new HashMap<>();
+    histories.forEach((ref, changes) -> {
+      refs.put(ref, changes.getLast().newId());
+      copies.put(ref, List.copyOf(changes));
+    });
+    refs.values().removeIf(RefChange.ABSENT::equals);
+    return new ProjectState(node, PROJECT, refs, copies, List.copyOf(reviews));
+  }
+}

@@ -1,0 +1,278 @@
+package dev.legate.testing.history;
+
+import static dev.legate.testing.history.HistoryBuilder.PRIMARY;
+import static dev.legate.testing.history.HistoryBuilder.REPLICA;
+import static dev.legate.testing.history.RefChange.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.Fetch;
+import dev.legate.testing.history.Action.Merge;
+import dev.legate.testing.history.Action.MoveLease;
+import dev.legate.testing.history.Action.OpenReview;
+import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.ReadComments;
+import dev.legate.testing.history.Action.ReadRef;
+import dev.legate.testing.history.Action.ReadRefHistory;
+import dev.legate.testing.history.Action.ReadReview;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistoryCheckerTest {
+  private static final String REF = "refs/heads/topic";
+  private static final RefChange CREATE_A = new RefChange(REF, ABSENT, "a");
+  private static final RefChange A_TO_B = new RefChange(REF, "a", "b");
+  private static final RefChange A_TO_C = new RefChange(REF, "a", "c");
+  private static final RefChange DELETE_A = new RefChange(REF, "a", ABSENT);
+  private static final RefChange CREATE_D = new RefChange(REF, ABSENT, "d");
+
+  private final HistoryBuilder history = new HistoryBuilder();
+
+  @Test
+  void acceptsUnknownOutcomesWithAndWithoutEffect() {
+    history.add(REPLICA, createPush(CREATE_A), Outcome.UNKNOWN);
+    history.add(REPLICA, createPush(A_TO_B), Outcome.UNKNOWN);
+    history.apply(CREATE_A);
+
+    assertViolations();
+  }
+
+  @Test
+  void acceptsLagAtTheOtherSiteAndInConcurrentReads() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.overlapNext();
+    history.acknowledge(REPLICA, new ReadRef(REF, ABSENT));
+    history.acknowledge(PRIMARY, new ReadRef(REF, ABSENT));
+    history.acknowledge(PRIMARY, new ReadRefHistory(REF, List.of()));
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsLostPush() {
+    history.acknowledge(REPLICA, createPush(CREATE_A));
+
+    assertViolations("P1: An acknowledged push was lost");
+  }
+
+  @Test
+  void detectsRedeliveredPush() {
+    pushAndApply(REPLICA, CREATE_A);
+    pushAndApply(REPLICA, DELETE_A);
+    history.apply(CREATE_A);
+
+    assertViolations(
+        "P1: A push was applied more than once", "P1: Pushes were applied out of order");
+  }
+
+  @Test
+  void detectsPartialAtomicPush() {
+    history.add(
+        REPLICA,
+        createPush(CREATE_A, new RefChange("refs/heads/other", ABSENT, "x")),
+        Outcome.UNKNOWN);
+    history.apply(CREATE_A);
+
+    assertViolations("P1: An atomic push was applied in part");
+  }
+
+  @Test
+  void detectsSitesThatDidNotConverge() {
+    history.freezeReplica();
+    pushAndApply(PRIMARY, CREATE_A);
+    openReview(PRIMARY, 1);
+
+    assertViolations(
+        "P1: Refs did not converge",
+        "P1: Histories did not converge",
+        "P1: Reviews did not converge");
+  }
+
+  @Test
+  void detectsTwoSuccessorsOfOneCommit() {
+    pushAndApply(PRIMARY, CREATE_A);
+    pushAndApply(PRIMARY, A_TO_B);
+    pushAndApply(REPLICA, A_TO_C);
+
+    assertViolations("P2: A ref's history is not a chain");
+  }
+
+  @Test
+  void detectsUpdateThatNoClientSent() {
+    history.apply(CREATE_A);
+
+    assertViolations("P2: A ref has an update that no client sent");
+  }
+
+  @Test
+  void detectsTwoWritersDuringCut() {
+    history.duringCut(() -> {
+      pushAndApply(PRIMARY, CREATE_A);
+      pushAndApply(REPLICA, A_TO_B);
+    });
+
+    assertViolations("P2: Two sites wrote one ref during a cut");
+  }
+
+  @Test
+  void detectsDirectoryAndFileConflict() {
+    pushAndApply(PRIMARY, CREATE_A);
+    pushAndApply(REPLICA, new RefChange(REF + "/nested", ABSENT, "x"));
+
+    assertViolations("P2: A ref exists below another");
+  }
+
+  @Test
+  void detectsReusedReviewNumber() {
+    openReview(PRIMARY, 1);
+    history.acknowledge(REPLICA, new OpenReview("other", 1));
+
+    assertViolations("P3: A review ID was issued twice", "P1: An acknowledged review was lost");
+  }
+
+  @Test
+  void detectsCommentRepeatedByRetry() {
+    openReview(
+        PRIMARY, 1, new ProjectState.Comment(7, "text"), new ProjectState.Comment(8, "text"));
+    history.add(PRIMARY, new Comment(1, "text", 0), Outcome.UNKNOWN);
+    history.acknowledge(PRIMARY, new Comment(1, "text", 8));
+
+    assertViolations("P1: A comment was applied more than once");
+  }
+
+  @Test
+  void detectsReadThatMissesOwnWrite() {
+    pushAndApply(REPLICA, CREATE_A);
+    pushAndApply(REPLICA, A_TO_B);
+    history.acknowledge(REPLICA, new ReadRef(REF, "a"));
+
+    assertViolations("P4: A read of a ref was stale");
+  }
+
+  @Test
+  void detectsReadsThatGoBackwards() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.acknowledge(PRIMARY, new ReadRef(REF, "a"));
+    history.acknowledge(PRIMARY, new ReadRef(REF, ABSENT));
+
+    assertViolations("P4: A read of a ref was stale");
+  }
+
+  @Test
+  void acceptsAbsenceOnlyAfterDeletionWasSent() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.acknowledge(REPLICA, new ReadRef(REF, ABSENT));
+    pushAndApply(REPLICA, DELETE_A);
+    history.acknowledge(REPLICA, new ReadRef(REF, ABSENT));
+    pushAndApply(REPLICA, CREATE_D);
+
+    assertViolations("P4: A read of a ref was stale");
+  }
+
+  @Test
+  void detectsViewOutsideTheFinalHistory() {
+    pushAndApply(PRIMARY, CREATE_A);
+    history.acknowledge(REPLICA, new ReadRef(REF, "d"));
+    history.acknowledge(REPLICA, new ReadRefHistory(REF, List.of(CREATE_D)));
+
+    assertViolations(
+        "P4: A read returned a value outside the ref's history",
+        "P4: A site's history was not a prefix of the final one");
+  }
+
+  @Test
+  void detectsStaleReviewAndComments() {
+    openReview(REPLICA, 1, new ProjectState.Comment(7, "text"));
+    history.acknowledge(REPLICA, new Comment(1, "text", 7));
+    history.acknowledge(REPLICA, new ReadReview(1, "", false));
+    history.acknowledge(REPLICA, new ReadComments(1, List.of()));
+    history.acknowledge(PRIMARY, new ReadComments(1, List.of()));
+
+    assertViolations("P4: A read of a review was stale", "P4: A read of comments was stale");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bangalore,bangalore", "bangalore,frankfurt", "frankfurt,bangalore"})
+  void detectsGuessedMerge(String mergingSite, String ownerSite) {
+    mergeDuringCut(mergingSite, ownerSite);
+
+    assertViolations("P5: A merge that needs both sites succeeded during a cut");
+  }
+
+  @Test
+  void acceptsMergeOfPrimaryReviewDuringCut() {
+    mergeDuringCut(PRIMARY, PRIMARY);
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsLeaseChangeDuringCut() {
+    history.duringCut(() -> history.acknowledge(PRIMARY, new MoveLease(REF, REPLICA, true)));
+
+    assertViolations("P5: A lease moved during a cut");
+  }
+
+  @Test
+  void detectsRefusedWritesThatTookEffect() {
+    history.add(REPLICA, createPush(CREATE_A), Outcome.REFUSED);
+    history.add(REPLICA, new OpenReview("title", 0), Outcome.REFUSED);
+    history.add(REPLICA, new Comment(1, "text", 0), Outcome.REFUSED);
+    history.add(REPLICA, new Merge(1, REPLICA, ""), Outcome.REFUSED);
+    history.apply(CREATE_A, new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+    history.addFinalReview(1, "title", true, new ProjectState.Comment(7, "text"));
+
+    assertViolations(
+        "P6: A refused push took effect",
+        "P6: A refused review took effect",
+        "P6: A refused comment took effect",
+        "P6: A refused merge took effect");
+  }
+
+  @Test
+  void detectsRequestThatNeverEnded() {
+    history.add(REPLICA, createPush(CREATE_A), Outcome.TIMED_OUT);
+
+    assertViolations("P6: A request did not end");
+  }
+
+  @Test
+  void excusesRejectedFetchOnlyAfterForcePush() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.acknowledge(REPLICA, new Fetch(REF, "a", "want a not valid"));
+    history.acknowledge(REPLICA, new Push(List.of(A_TO_B), /* discardsCommits= */ true));
+    history.apply(A_TO_B);
+    history.acknowledge(REPLICA, new Fetch(REF, "a", "want a not valid"));
+
+    assertViolations("P7: An advertised ref could not be fetched completely");
+  }
+
+  private void mergeDuringCut(String mergingSite, String ownerSite) {
+    history.acknowledge(ownerSite, new OpenReview("title", 1));
+    history.duringCut(() -> history.acknowledge(mergingSite, new Merge(1, ownerSite, "merge")));
+    history.addFinalReview(1, "title", true);
+    history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+  }
+
+  private void openReview(String site, int number, ProjectState.Comment... finalComments) {
+    history.acknowledge(site, new OpenReview("title", number));
+    history.addFinalReview(number, "title", false, finalComments);
+  }
+
+  private void pushAndApply(String site, RefChange change) {
+    history.acknowledge(site, createPush(change));
+    history.apply(change);
+  }
+
+  private static Push createPush(RefChange... changes) {
+    return new Push(List.of(changes), /* discardsCommits= */ false);
+  }
+
+  private void assertViolations(String... expected) {
+    assertThat(HistoryChecker.findViolations(history.build()))
+        .map(violation -> violation.promise() + ": " + violation.summary())
+        .containsExactlyInAnyOrder(expected);
+  }
+}
