@@ -1,0 +1,59 @@
+package dev.legate.server.web.markdown;
+
+import java.util.regex.Pattern;
+import org.commonmark.node.AbstractVisitor;
+import org.commonmark.node.Image;
+import org.commonmark.node.Link;
+import org.commonmark.node.Node;
+import org.commonmark.node.Text;
+
+/**
+ * Resolves paths against the repository, and turns external images into links: the content security
+ * policy would block them, because loading one tells its host who reads a private page.
+ */
+final class LinkRewriter extends AbstractVisitor {
+  private static final Pattern EXTERNAL_URL = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*:|//");
+
+  private final String linkRootUrl;
+  private final String imageRootUrl;
+  private final String directoryPrefix;
+
+  LinkRewriter(String linkRootUrl, String imageRootUrl, String directory) {
+    this.linkRootUrl = linkRootUrl;
+    this.imageRootUrl = imageRootUrl;
+    this.directoryPrefix = directory.isEmpty() ? "/" : "/" + directory + "/";
+  }
+
+  @Override
+  public void visit(Link link) {
+    String destination = link.getDestination();
+    if (destination.startsWith("#")) {
+      link.setDestination("#" + Markdown.HEADING_ID_PREFIX + destination.substring(1));
+    } else if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
+      link.setDestination(resolvePath(linkRootUrl, destination));
+    }
+    visitChildren(link);
+  }
+
+  @Override
+  public void visit(Image image) {
+    String destination = image.getDestination();
+    if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
+      image.setDestination(resolvePath(imageRootUrl, destination));
+      return;
+    }
+    Node label = image.getFirstChild() instanceof Text text ? text : new Text(destination);
+    if (image.getParent() instanceof Link) {
+      image.insertBefore(label);
+    } else {
+      Link link = new Link(destination, image.getTitle());
+      link.appendChild(label);
+      image.insertBefore(link);
+    }
+    image.unlink();
+  }
+
+  private String resolvePath(String rootUrl, String path) {
+    return rootUrl + (path.startsWith("/") ? "" : directoryPrefix) + path;
+  }
+}

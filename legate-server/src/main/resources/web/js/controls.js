@@ -1,0 +1,66 @@
+// Small controls: menus, copy buttons, list filters and display preferences.
+
+import { delegateEvent, findElements, observeElements, requireType } from "./dom.js";
+
+const PREFERENCE_MAX_AGE_SECONDS = 365 * 24 * 60 * 60;
+const COPY_FEEDBACK_MILLIS = 1200;
+
+/** @param {EventTarget | null} exception a node whose enclosing menu stays open */
+export function closeMenus(exception = null) {
+  for (const menu of findElements(".menu[open]")) {
+    if (!(exception instanceof Node && menu.contains(exception))) {
+      menu.removeAttribute("open");
+    }
+  }
+}
+
+document.addEventListener("pointerdown", (event) => closeMenus(event.target));
+
+delegateEvent("click", ".menu > summary, .disclosure > summary", (summary) => {
+  const field = summary.parentElement?.querySelector("textarea, input:not([type=hidden])");
+  if (field instanceof HTMLElement) {
+    requestAnimationFrame(() => field.focus());
+  }
+});
+
+delegateEvent("click", "[data-copy]", async (button) => {
+  const source = requireType(button.previousElementSibling, HTMLElement);
+  // The clipboard API needs a secure context. Without one, the selection is ready to be copied.
+  getSelection()?.selectAllChildren(source);
+  if (isSecureContext) {
+    await navigator.clipboard.writeText(source.textContent);
+    button.dataset.copied = "";
+    setTimeout(() => delete button.dataset.copied, COPY_FEEDBACK_MILLIS);
+  }
+});
+
+// Preferences are cookies, so that the server renders them and the first paint is right.
+delegateEvent("click", "[data-preference]", (element) => {
+  const { dataset, value } = requireType(element, HTMLButtonElement);
+  document.cookie = `${dataset.preference}=${value}; path=/; max-age=${PREFERENCE_MAX_AGE_SECONDS}; samesite=lax`;
+  location.reload();
+});
+
+delegateEvent("input", "[data-filter]", (input) => {
+  const query = requireType(input, HTMLInputElement).value.trim().toLowerCase();
+  const list = requireType(input.nextElementSibling, HTMLElement);
+  for (const link of findElements("a", list)) {
+    const text = link.title || link.textContent;
+    requireType(link.parentElement, HTMLElement).hidden = !text.toLowerCase().includes(query);
+  }
+  for (const directory of list.querySelectorAll("details")) {
+    directory.open = directory.querySelector("li:not([hidden]) > a") !== null;
+    directory.hidden = !directory.open;
+  }
+});
+
+delegateEvent("click", "[data-toggle-edit]", (button) => {
+  const container = requireType(button.closest("[data-editable]"), HTMLElement);
+  findElements("[data-edit-part]", container).forEach((part) => (part.hidden = !part.hidden));
+  container.querySelector("textarea")?.focus();
+});
+
+const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long" });
+observeElements("time", (time) => {
+  time.title = timeFormat.format(new Date(requireType(time, HTMLTimeElement).dateTime));
+});

@@ -1,0 +1,74 @@
+// The list of changed files: lazy loading, expandable context, collapsing and viewed marks.
+
+import {
+  delegateEvent,
+  fetchFragment,
+  findElement,
+  observeVisibility,
+  reportFailure,
+  requireType,
+  sendRequest,
+} from "./dom.js";
+
+/** @param {Element} element */
+export function getFile(element) {
+  return requireType(element.closest(".file"), HTMLElement);
+}
+
+/** @param {Element} element an element in the placeholder of a file's body */
+async function loadFile(element) {
+  const body = requireType(element.closest(".file-body"), HTMLElement);
+  const sourceUrl = getFile(body).dataset.source ?? "";
+  await reportFailure(body, async () => {
+    const fragment = await fetchFragment(sourceUrl);
+    body.replaceWith(requireType(fragment.querySelector(".file-body"), HTMLElement));
+  });
+}
+
+/**
+ * @param {HTMLElement} file
+ * @param {boolean} collapsed
+ */
+function setCollapsed(file, collapsed) {
+  const startsAboveViewport = file.getBoundingClientRect().top < 0;
+  file.classList.toggle("collapsed", collapsed);
+  findElement("[data-toggle-file]", file)?.setAttribute("aria-expanded", String(!collapsed));
+  if (collapsed && startsAboveViewport) {
+    file.scrollIntoView();
+  }
+}
+
+observeVisibility(".file-body[data-lazy]", loadFile);
+delegateEvent("click", "[data-load-file]", loadFile);
+
+delegateEvent("click", "[data-toggle-file]", (button) =>
+  setCollapsed(getFile(button), button.ariaExpanded === "true"),
+);
+
+delegateEvent("click", "[data-expand]", async (button) => {
+  const gap = requireType(button.closest("tbody"), HTMLElement);
+  const url = `${getFile(gap).dataset.source}&${button.dataset.expand}`;
+  await reportFailure(requireType(button.parentElement, HTMLElement), async () =>
+    gap.replaceWith(await fetchFragment(url)),
+  );
+});
+
+delegateEvent("change", "[data-viewed-url]", async (element) => {
+  const checkbox = requireType(element, HTMLInputElement);
+  const file = getFile(checkbox);
+  const viewed = checkbox.checked;
+  const body = new URLSearchParams({ path: file.dataset.path ?? "", viewed: String(viewed) });
+  if (
+    !(await reportFailure(file, () =>
+      sendRequest(checkbox.dataset.viewedUrl ?? "", { method: "POST", body }),
+    ))
+  ) {
+    checkbox.checked = !viewed;
+    return;
+  }
+  setCollapsed(file, viewed);
+  findElement(`.file-tree a[href="#${file.id}"]`)?.classList.toggle("viewed", viewed);
+  findElement("#viewed-count")?.replaceChildren(
+    String(document.querySelectorAll(".file-tree .viewed").length),
+  );
+});

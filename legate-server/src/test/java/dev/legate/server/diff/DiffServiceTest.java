@@ -1,0 +1,180 @@
+package dev.legate.server.diff;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.legate.server.diff.DiffLine.Kind;
+import dev.legate.server.diff.DiffLine.Span;
+import dev.legate.server.diff.DiffLine.Terminator;
+import dev.legate.server.diff.FileDiff.Content;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.eclipse.jgit.diff.DiffEntry.ChangeType;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.junit.jupiter.api.Test;
+
+class DiffServiceTest {
+  private static final String TEXT =
+      IntStream.rangeClosed(1, 40).mapToObj("line %d;\n"::formatted).collect(joining());
+
+  private final MemoryRepository repository = new MemoryRepository();
+  private final ObjectReader reader = repository.newObjectReader();
+  private final DiffService diffs = new DiffService();
+
+  @Test
+  void classifiesChangedFiles() throws IOException {
+    CommitRange range =
+        createRange(
+            Map.of("old.txt", TEXT, "deleted", "x\n", "logo.png", "\0a"),
+            Map.of(
+                "ಕನ್ನಡ.txt",
+                TEXT + "end\n",
+                "logo.png",
+                "\0b",
+                "large",
+                "y".repeat(DiffService.MAX_FILE_BYTES + 1)));
+
+    assertThat(diffs.diffCommits(reader, range).files())
+        .extracting(
+            FileDiff::path, file -> file.change().type(), FileDiff::content, FileDiff::additions)
+        .containsExactly(
+            tuple("deleted", ChangeType.DELETE, Content.TEXT, 0),
+            tuple("large", ChangeType.ADD, Content.TOO_LARGE, 0),
+            tuple("logo.png", ChangeType.MODIFY, Content.BINARY, 0),
+            tuple("ಕನ್ನಡ.txt", ChangeType.RENAME, Content.TEXT, 1));
+  }
+
+  @Test
+  void marksChangedWordsAndSeparatesTerminators() throws IOException {
+    TextDiff text = diffText("int retryCount = 3;\r\n", "int retryCount = 50;");
+
+    assertThat(text.readRows(0, 2))
+        .extracting(DiffLine::text, DiffLine::terminator, DiffLine::changedSpans)
+        .containsExactly(
+            tuple("int retryCount = 3;", Terminator.CRLF, List.of(new Span(17, 18))),
+            tuple("int retryCount = 50;", Terminator.NONE, List.of(new Span(17, 19))));
+  }
+
+  @Test
+  void addsHunkAroundExtraRow() throws IOException {
+    TextDiff text = diffText(TEXT, TEXT.replace("line 2;", "changed"));
+
+    assertThat(text.computeHunks(List.of(text.findNewRow(30))))
+        .extracting(
+            hunk -> hunk.lines().getFirst().newNumber(), hunk -> hunk.lines().getLast().newNumber())
+        .containsExactly(tuple(1, 5), tuple(27, 33));
+  }
+
+  @Property(tries = 200)
+  void rowsReproduceBothFiles(
+      @ForAll @Size(max = 30) List<@IntRange(max = 5) Integer> oldLines,
+      @ForAll @Size(max = 30) List<@IntRange(max = 5) Integer> newLines)
+      throws IOException {
+    String oldText = oldLines.stream().map(line -> line + "\n").collect(joining());
+    String newText = newLines.stream().map(line -> line + "\n").collect(joining()) + "end\n";
+    TextDiff text = diffText(oldText, newText);
+    List<DiffLine> rows = text.readRows(0, text.rowCount());
+
+    assertThat(joinRowsExcept(rows, Kind.ADDED)).isEqualTo(oldText);
+    assertThat(joinRowsExcept(rows, Kind.DELETED)).isEqualTo(newText);
+    for (int row = 0; row < rows.size(); row++) {
+      DiffLine line = rows.get(row);
+      assertThat(text.readRows(row, row + 1)).containsExactly(line);
+      if (line.oldNumber() > 0) {
+        assertThat(text.findOldRow(line.oldNumber())).isEqualTo(row);
+      }
+      if (line.newNumber() > 0) {
+        assertThat(text.findNewRow(line.newNumber())).isEqualTo(row);
+      }
+    }
+  }
+
+  @Test
+  void showsNothingBetweenRevisionsOfTrivialRebase() throws IOException {
+    String upstream = "header\n" + TEXT.replace("line 35;", "upstream");
+    CommitRange first =
+        createRange(Map.of("a", TEXT), Map.of("a", TEXT.replace("line 9;", "x\ny")));
+    CommitRange second =
+        createRange(
+            Map.of("a", upstream, "b", "new\n"),
+            Map.of("a", upstream.replace("line 9;", "x\ny"), "b", "new\n"));
+
+    assertThat(diffs.diffRevisions(reader, first, second).files()).isEmpty();
+  }
+
+  @Test
+  void showsOnlyAuthoredEditsBetweenRebasedRevisions() throws IOException {
+    String upstream = "header\n" + TEXT.replace("line 35;", "upstream");
+    CommitRange first =
+        createRange(Map.of("a", TEXT), Map.of("a", TEXT.replace("line 9;", "first")));
+    CommitRange second =
+        createRange(Map.of("a", upstream), Map.of("a", upstream.replace("line 9;", "second")));
+
+    assertThat(listChangedLines(first, second)).containsExactly("first", "second");
+  }
+
+  @Test
+  void showsConflictResolutionBetweenRevisions() throws IOException {
+    CommitRange first =
+        createRange(Map.of("a", TEXT), Map.of("a", TEXT.replace("line 9;", "ours")));
+    CommitRange second =
+        createRange(
+            Map.of("a", TEXT.replace("line 9;", "theirs")),
+            Map.of("a", TEXT.replace("line 9;", "both")));
+
+    assertThat(listChangedLines(first, second)).containsExactly("ours", "both");
+  }
+
+  @Test
+  void showsEditThatRebasedRevisionDropped() throws IOException {
+    CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\n"));
+    CommitRange second = createRange(Map.of("a", TEXT, "b", "1\n"), Map.of("a", TEXT, "b", "1\n"));
+
+    assertThat(listChangedLines(first, second)).containsExactly("check");
+  }
+
+  @Test
+  void withholdsCachedDiffFromOtherRepository() throws IOException {
+    CommitRange range = createRange(Map.of(), Map.of("secret", "value\n"));
+    assertThat(diffs.diffCommits(reader, range).files()).hasSize(1);
+
+    assertThatThrownBy(() -> diffs.diffCommits(new MemoryRepository().newObjectReader(), range))
+        .isInstanceOf(MissingObjectException.class);
+  }
+
+  private List<String> listChangedLines(CommitRange first, CommitRange second) throws IOException {
+    List<FileDiff> files = diffs.diffRevisions(reader, first, second).files();
+    assertThat(files).hasSize(1);
+    return diffs.readText(reader, files.getFirst()).computeHunks(List.of()).stream()
+        .flatMap(hunk -> hunk.lines().stream())
+        .filter(line -> line.kind() != Kind.CONTEXT)
+        .map(DiffLine::text)
+        .toList();
+  }
+
+  private TextDiff diffText(String oldText, String newText) throws IOException {
+    CommitRange range = createRange(Map.of("a", oldText), Map.of("a", newText));
+    return diffs.readText(reader, diffs.diffCommits(reader, range).files().getFirst());
+  }
+
+  private CommitRange createRange(Map<String, String> base, Map<String, String> head)
+      throws IOException {
+    return new CommitRange(repository.createCommit(base), repository.createCommit(head));
+  }
+
+  private static String joinRowsExcept(List<DiffLine> rows, Kind excluded) {
+    return rows.stream()
+        .filter(row -> row.kind() != excluded)
+        .map(row -> row.text() + "\n")
+        .collect(joining());
+  }
+}
