@@ -1,0 +1,216 @@
+package dev.legate.server.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a YAML file to nested records. A key that is absent takes its value from the record's
+ * static {@code defaults()}; without one it is required, unless its component is {@link Nullable}.
+ *
+ * <p>Jackson's own binding is not used because it cannot fill a record from defaults, and its
+ * messages name Java classes instead of keys.
+ */
+final class ConfigFile {
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private final Path file;
+
+  private ConfigFile(Path file) {
+    this.file = file;
+  }
+
+  static <T extends Record> T load(Path file, Class<T> type) throws ConfigException {
+    try {
+      return type.cast(new ConfigFile(file).bindRecord("", parse(file), type, null));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Configuration records must be public: type=" + type, e);
+    }
+  }
+
+  private static JsonNode parse(Path file) throws ConfigException {
+    try {
+      return YAML.readTree(Files.readString(file));
+    } catch (JsonProcessingException e) {
+      throw new ConfigException(file, "invalid YAML: " + e.getOriginalMessage(), e);
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file, "the file does not exist", e);
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot read the file as UTF-8: " + e, e);
+    }
+  }
+
+  private Object bindRecord(
+      String key, JsonNode node, Class<?> type, @Nullable Object inheritedDefaults)
+      throws ConfigException, ReflectiveOperationException {
+    if (!isAbsent(node) && !node.isObject()) {
+      throw createError(key, "expected keys and values, found " + node);
+    }
+    RecordComponent[] components = type.getRecordComponents();
+    List<String> names = Arrays.stream(components).map(RecordComponent::getName).toList();
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      if (!names.contains(property.getKey())) {
+        throw createError(
+            join(key, property.getKey()),
+            "unknown key; expected one of " + String.join(", ", names));
+      }
+    }
+    Object defaults = inheritedDefaults != null ? inheritedDefaults : findDefaults(type);
+    @Nullable Object[] values = new Object[components.length];
+    for (int i = 0; i < components.length; i++) {
+      Object defaultValue = defaults == null ? null : components[i].getAccessor().invoke(defaults);
+      values[i] =
+          bindComponent(
+              join(key, names.get(i)), node.path(names.get(i)), components[i], defaultValue);
+    }
+    try {
+      return type.getConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+          .newInstance(values);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof IllegalArgumentException invalid) {
+        throw createError(key, invalid.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable Object bindComponent(
+      String key, JsonNode node, RecordComponent component, @Nullable Object defaultValue)
+      throws ConfigException, ReflectiveOperationException {
+    if (isAbsent(node)
+        && (defaultValue != null
+            || component.getAnnotatedType().isAnnotationPresent(Nullable.class))) {
+      return defaultValue;
+    }
+    if (component.getType().isRecord()) {
+      return bindRecord(key, node, component.getType(), defaultValue);
+    }
+    return bindValue(key, node, YAML.constructType(component.getGenericType()));
+  }
+
+  private Object bindValue(String key, JsonNode node, JavaType type)
+      throws ConfigException, ReflectiveOperationException {
+    if (isAbsent(node)) {
+      throw createError(key, "a value is required");
+    }
+    if (type.isRecordType()) {
+      return bindRecord(key, node, type.getRawClass(), null);
+    }
+    if (type.hasRawClass(List.class)) {
+      if (!node.isArray()) {
+        throw createError(key, "expected a list, found " + node);
+      }
+      List<Object> elements = new ArrayList<>();
+      for (JsonNode element : node) {
+        elements.add(bindValue(key + "[" + elements.size() + "]", element, type.getContentType()));
+      }
+      return elements;
+    }
+    if (type.hasRawClass(Map.class)) {
+      if (!node.isObject()) {
+        throw createError(key, "expected keys and values, found " + node);
+      }
+      Map<String, Object> entries = new LinkedHashMap<>();
+      for (Map.Entry<String, JsonNode> entry : node.properties()) {
+        entries.put(
+            entry.getKey(),
+            bindValue(join(key, entry.getKey()), entry.getValue(), type.getContentType()));
+      }
+      return entries;
+    }
+    if (!node.isValueNode()) {
+      throw createError(key, "expected a single value, found " + node);
+    }
+    try {
+      return parseScalar(node.asText(), type.getRawClass());
+    } catch (NumberFormatException e) {
+      throw createError(
+          key,
+          "expected %s, found %s"
+              .formatted(type.hasRawClass(int.class) ? "an integer" : "a number", node));
+    } catch (IllegalArgumentException e) {
+      throw createError(key, e.getMessage());
+    }
+  }
+
+  private Object parseScalar(String text, Class<?> type) {
+    if (type == String.class) {
+      return text;
+    } else if (type == int.class) {
+      return Integer.parseInt(text);
+    } else if (type == long.class) {
+      return Units.parseSize(text);
+    } else if (type == double.class) {
+      return Double.parseDouble(text);
+    } else if (type == boolean.class) {
+      return parseChoice(text, List.of(true, false));
+    } else if (type.isEnum()) {
+      return parseChoice(text, List.of(type.getEnumConstants()));
+    } else if (type == Duration.class) {
+      return Units.parseDuration(text);
+    } else if (type == Path.class) {
+      return file.toAbsolutePath().resolveSibling(text).normalize();
+    } else if (type == URI.class) {
+      return URI.create(text);
+    } else if (type == HostAndPort.class) {
+      return HostAndPort.fromString(text);
+    }
+    throw new IllegalStateException("Unsupported configuration type: " + type);
+  }
+
+  private static Object parseChoice(String text, List<?> choices) {
+    for (Object choice : choices) {
+      if (choice.toString().equalsIgnoreCase(text)) {
+        return choice;
+      }
+    }
+    String names = choices.stream().map(Object::toString).collect(joining(", "));
+    throw new IllegalArgumentException(
+        "expected one of %s, found \"%s\"".formatted(names.toLowerCase(Locale.ROOT), text));
+  }
+
+  private static @Nullable Object findDefaults(Class<?> type) throws ReflectiveOperationException {
+    for (Method method : type.getMethods()) {
+      if (method.getName().equals("defaults")) {
+        return method.invoke(null);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isAbsent(JsonNode node) {
+    return node.isMissingNode() || node.isNull();
+  }
+
+  private static String join(String parentKey, String name) {
+    return parentKey.isEmpty() ? name : parentKey + "." + name;
+  }
+
+  private ConfigException createError(String key, @Nullable String problem) {
+    return new ConfigException(file, (key.isEmpty() ? "" : key + ": ") + problem);
+  }
+}

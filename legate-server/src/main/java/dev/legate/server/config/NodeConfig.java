@@ -1,0 +1,64 @@
+package dev.legate.server.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.legate.cluster.ClusterConfig;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.federation.FederationConfig;
+import dev.legate.server.catalog.CatalogConfig;
+import dev.legate.server.git.GitConfig;
+import dev.legate.server.http.HttpConfig;
+import dev.legate.storage.StorageConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a node's configuration file, described in docs/configuration.md.
+ *
+ * @param node the name of this node
+ * @param nodes nodes of this site, including this one
+ * @param bindHost the local address of the RPC and Raft ports; by default the node's host
+ * @param certificateDirectory holds the PEM files with which nodes authenticate each other
+ */
+public record NodeConfig(
+    String site,
+    String node,
+    List<NodeAddress> nodes,
+    @Nullable String bindHost,
+    Path dataDirectory,
+    Path certificateDirectory,
+    HttpConfig http,
+    GitConfig git,
+    CatalogConfig catalog,
+    FederationConfig federation,
+    ClusterConfig cluster,
+    StorageConfig storage) {
+
+  public NodeConfig {
+    nodes = List.copyOf(nodes);
+    List<String> names = nodes.stream().map(NodeAddress::name).toList();
+    checkArgument(names.contains(node), "nodes must include node %s, but has %s", node, names);
+    checkArgument(
+        names.stream().distinct().count() == names.size(), "nodes has a duplicate name: %s", names);
+  }
+
+  public static NodeConfig load(Path file) throws ConfigException {
+    return ConfigFile.load(file, NodeConfig.class);
+  }
+
+  public NodeSettings toNodeSettings() {
+    NodeAddress self =
+        nodes.stream().filter(address -> address.name().equals(node)).findFirst().orElseThrow();
+    return new NodeSettings(
+        site,
+        self,
+        Objects.requireNonNullElse(bindHost, self.host()),
+        dataDirectory,
+        TlsFiles.inDirectory(certificateDirectory),
+        nodes);
+  }
+}

@@ -1,0 +1,2 @@
+/** The configuration file of a node. */
+package dev.legate.server.config;

@@ -1,0 +1,45 @@
+package dev.legate.server.git;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * Limits on the Git requests of one node.
+ *
+ * @param maxRequests pushes and fetches in progress, beyond which more are refused
+ * @param maxRequestsPerUser the same limit for one user
+ * @param bulkThreads long-running transfers that may use a processor at the same time
+ * @param maxBulkTransfers long-running transfers in progress; each holds memory for its objects
+ * @param queueTimeout how long a transfer waits to become one of them
+ * @param cacheBytes heap for ref advertisements and for responses to repeated fetches
+ */
+public record GitConfig(
+    int maxRequests,
+    int maxRequestsPerUser,
+    int bulkThreads,
+    int maxBulkTransfers,
+    Duration queueTimeout,
+    long cacheBytes) {
+  public GitConfig {
+    checkPositive("maxRequests", maxRequests);
+    checkPositive("maxRequestsPerUser", maxRequestsPerUser);
+    checkPositive("bulkThreads", bulkThreads);
+    checkPositive("maxBulkTransfers", maxBulkTransfers);
+  }
+
+  public static GitConfig defaults() {
+    Runtime runtime = Runtime.getRuntime();
+    return new GitConfig(
+        1024,
+        128,
+        Math.max(1, runtime.availableProcessors() / 2),
+        32,
+        Duration.ofSeconds(60),
+        runtime.maxMemory() / 8);
+  }
+
+  private static void checkPositive(String name, int value) {
+    checkArgument(value > 0, "%s=%s must be positive", name, value);
+  }
+}

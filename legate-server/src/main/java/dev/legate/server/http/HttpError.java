@@ -1,0 +1,76 @@
+package dev.legate.server.http;
+
+import dev.legate.core.proto.Refusal;
+import java.util.Locale;
+
+/** An error response: its status, a stable code for programs and a message for people. */
+public final class HttpError extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final String code;
+  private final String message;
+
+  public HttpError(int status, String code, String message) {
+    // An expected outcome, such as the 401 that starts every push, needs no stack trace.
+    super(message, null, false, false);
+    this.status = status;
+    this.code = code;
+    this.message = message;
+  }
+
+  public static HttpError badRequest(String message) {
+    return new HttpError(400, "bad_request", message);
+  }
+
+  public static HttpError unauthorized(String message) {
+    return new HttpError(401, "unauthorized", message);
+  }
+
+  public static HttpError forbidden(String message) {
+    return new HttpError(403, "forbidden", message);
+  }
+
+  public static HttpError notFound(String message) {
+    return new HttpError(404, "not_found", message);
+  }
+
+  /** A well-formed request with an unacceptable value. */
+  public static HttpError invalid(String message) {
+    return new HttpError(422, "invalid", message);
+  }
+
+  public static HttpError of(Refusal refusal) {
+    int status =
+        switch (refusal.getCode()) {
+          case INVALID, ALREADY_EXISTS -> 422;
+          case NOT_FOUND -> 404;
+          case FORBIDDEN, PROJECT_CLOSED -> 403;
+          case CONFLICT, NOT_OWNER, MIXED_OWNERS, LEASE_REQUIRED -> 409;
+          case OVERLOADED -> 429;
+          case SITE_DISCONNECTED,
+              UNAVAILABLE,
+              PROJECT_UNKNOWN,
+              PRUNE_EPOCH_CHANGED,
+              STREAM_GAP,
+              STREAM_FAULT ->
+              503;
+          case UNRECOGNIZED -> 500;
+        };
+    return new HttpError(
+        status, refusal.getCode().name().toLowerCase(Locale.ROOT), refusal.getMessage());
+  }
+
+  public int status() {
+    return status;
+  }
+
+  public String code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return message;
+  }
+}

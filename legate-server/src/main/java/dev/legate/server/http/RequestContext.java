@@ -1,0 +1,241 @@
+package dev.legate.server.http;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.legate.core.RefusedException;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request, with the identity and the project that its access rule established. */
+public final class RequestContext {
+  private final Context http;
+  private final RequestOrigin origin;
+  private @Nullable Principal principal;
+  private @Nullable ProjectAccess access;
+  private String csrfToken = "";
+
+  RequestContext(Context http, RequestOrigin origin) {
+    this.http = http;
+    this.origin = origin;
+  }
+
+  public Context http() {
+    return http;
+  }
+
+  /** Returns the caller of a route that is not public. */
+  public Principal principal() {
+    return findPrincipal().orElseThrow(() -> HttpError.unauthorized("Requires authentication"));
+  }
+
+  public Optional<Principal> findPrincipal() {
+    return Optional.ofNullable(principal);
+  }
+
+  /** Returns the project of a route with a project rule. */
+  public ProjectAccess access() {
+    checkState(access != null, "The route has no project rule: path=%s", http.path());
+    return access;
+  }
+
+  /** Returns the URL of this site for use in links, without a trailing slash. */
+  public String baseUrl() {
+    return origin.baseUrl();
+  }
+
+  public String clientAddress() {
+    return origin.clientAddress();
+  }
+
+  /** Returns the token that this session's forms must send, or "" without a session. */
+  public String csrfToken() {
+    return csrfToken;
+  }
+
+  /** Returns the ID of this request in logs and in the {@code X-Request-Id} response header. */
+  public String traceId() {
+    return origin.traceId();
+  }
+
+  /**
+   * Returns the ID that deduplicates this request's write. Repeats of a request by one user with
+   * one {@code Idempotency-Key} share it.
+   */
+  public String requestId() {
+    String key = http.header("Idempotency-Key");
+    if (Strings.isNullOrEmpty(key) || principal == null) {
+      return origin.traceId();
+    }
+    String identity =
+        String.join("\n", Long.toString(principal.id()), http.req().getMethod(), http.path(), key);
+    return Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, 32);
+  }
+
+  public String pathParam(String name) {
+    return http.pathParam(name);
+  }
+
+  /** Returns a numeric path parameter. Anything else names no resource, hence 404. */
+  public long pathParamAsLong(String name) {
+    return requireFound(Longs.tryParse(pathParam(name)));
+  }
+
+  public int pathParamAsInt(String name) {
+    return requireFound(Ints.tryParse(pathParam(name)));
+  }
+
+  /** Returns a query parameter. An empty value counts as absent. */
+  public Optional<String> queryParam(String name) {
+    return Optional.ofNullable(Strings.emptyToNull(http.queryParam(name)));
+  }
+
+  /** Binds the JSON body to {@code type}. An empty body is read as an empty object. */
+  public <T> T readBody(Class<T> type) {
+    byte[] body = http.bodyAsBytes();
+    try {
+      T value =
+          body.length == 0 ? Json.MAPPER.readValue("{}", type) : Json.MAPPER.readValue(body, type);
+      if (value == null) {
+        throw HttpError.badRequest("The request body must not be null");
+      }
+      return value;
+    } catch (JsonMappingException e) {
+      throw describeBindingFailure(e);
+    } catch (JsonProcessingException e) {
+      throw HttpError.badRequest("The request body is not valid JSON: " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw HttpError.badRequest("The request body is not valid JSON: " + e.getMessage());
+    }
+  }
+
+  public void respond(Object body) {
+    respond(200, body);
+  }
+
+  public void respond(int status, Object body) {
+    try {
+      http.status(status)
+          .contentType("application/json; charset=utf-8")
+          .result(Json.MAPPER.writeValueAsBytes(body));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void respondNoContent() {
+    http.status(204);
+  }
+
+  /** Returns the requested page. As on GitHub, values out of range are clamped. */
+  public PageRequest page() {
+    return new PageRequest(
+        Math.clamp(queryParam("page").map(Longs::tryParse).orElse(1L), 1, PageRequest.MAX_NUMBER),
+        Math.clamp(
+            queryParam("per_page").map(Longs::tryParse).orElse((long) PageRequest.DEFAULT_SIZE),
+            1,
+            PageRequest.MAX_SIZE));
+  }
+
+  /** Responds with the requested page of {@code allItems}. */
+  public <T> void respondPage(List<T> allItems, Function<? super T, ?> toJson) {
+    PageRequest page = page();
+    int start = Math.min(page.offset(), allItems.size());
+    List<T> items = allItems.subList(start, Math.min(start + page.size(), allItems.size()));
+    int lastPage = Math.ceilDiv(allItems.size(), page.size());
+    respondWithLinks(items.stream().map(toJson).toList(), page.number() < lastPage, lastPage);
+  }
+
+  /** Responds with the requested page of {@code allItems}, reading one item past its end. */
+  public <T> void respondPage(Stream<T> allItems, Function<? super T, ?> toJson) {
+    PageRequest page = page();
+    List<T> items = allItems.skip(page.offset()).limit(page.size() + 1L).toList();
+    respondSlice(
+        items.stream().limit(page.size()).map(toJson).toList(), items.size() > page.size());
+  }
+
+  /** Responds with {@code items}, which the caller has already cut to {@link #page()}. */
+  public void respondSlice(List<?> items, boolean hasNextPage) {
+    respondWithLinks(items, hasNextPage, 0);
+  }
+
+  void setPrincipal(Principal principal) {
+    this.principal = principal;
+  }
+
+  void setAccess(ProjectAccess access) {
+    this.access = access;
+  }
+
+  void setCsrfToken(String csrfToken) {
+    this.csrfToken = csrfToken;
+  }
+
+  private void respondWithLinks(List<?> items, boolean hasNextPage, int lastPage) {
+    int number = page().number();
+    List<String> links = new ArrayList<>();
+    if (hasNextPage) {
+      links.add(formatLink(number + 1, "next"));
+    }
+    if (lastPage > number) {
+      links.add(formatLink(lastPage, "last"));
+    }
+    if (number > 1) {
+      links.add(formatLink(1, "first"));
+      links.add(formatLink(number - 1, "prev"));
+    }
+    if (!links.isEmpty()) {
+      http.header("Link", String.join(", ", links));
+    }
+    respond(items);
+  }
+
+  private String formatLink(int pageNumber, String relation) {
+    String otherParameters =
+        Splitter.on('&')
+            .omitEmptyStrings()
+            .splitToStream(Strings.nullToEmpty(http.queryString()))
+            .filter(parameter -> !parameter.startsWith("page="))
+            .map(parameter -> parameter + "&")
+            .collect(joining());
+    return "<%s%s?%spage=%d>; rel=\"%s\""
+        .formatted(baseUrl(), http.path(), otherParameters, pageNumber, relation);
+  }
+
+  private static RuntimeException describeBindingFailure(JsonMappingException exception) {
+    return switch (exception.getCause()) {
+      case HttpError error -> error;
+      case RefusedException refused -> refused;
+      case null, default -> {
+        String field = Json.formatPath(exception);
+        yield field.isEmpty()
+            ? HttpError.badRequest("The request body does not have the expected JSON structure")
+            : HttpError.invalid("Invalid value for field " + field);
+      }
+    };
+  }
+
+  private static <T> T requireFound(@Nullable T value) {
+    if (value == null) {
+      throw HttpError.notFound("Not Found");
+    }
+    return value;
+  }
+}

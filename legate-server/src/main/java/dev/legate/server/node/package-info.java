@@ -1,0 +1,2 @@
+/** The composition root of a node, and its health and metrics endpoints. */
+package dev.legate.server.node;

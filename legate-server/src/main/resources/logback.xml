@@ -1,0 +1,15 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
+      <charset>UTF-8</charset>
+      <layout class="dev.legate.server.node.LogfmtLayout"/>
+    </encoder>
+  </appender>
+
+  <logger name="dev.legate" level="${LEGATE_LOG_LEVEL:-INFO}"/>
+
+  <root level="${LEGATE_LIBRARY_LOG_LEVEL:-WARN}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
