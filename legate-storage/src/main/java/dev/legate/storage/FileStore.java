@@ -1,32 +1,211 @@
 package dev.legate.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Striped;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.io.VerifyingInputStream;
+import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.concurrent.locks.Lock;
+import java.util.regex.Pattern;
 
 /** A project's immutable files, named by their SHA-256. */
 public final class FileStore {
-  /** Returns whether the complete file is durable here, and defers its cleanup as an orphan. */
-  public boolean has(StoredFile file) throws IOException {
-    throw new UnsupportedOperationException();
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+
+  /** Makes "check the age, then delete" atomic with respect to a new use of the same file. */
+  private static final Striped<Lock> PATH_LOCKS = Striped.lock(64);
+
+  private final ObjectSource source;
+
+  FileStore(ObjectSource source) {
+    this.source = source;
   }
 
-  /** Throws NoSuchFileException if the file is absent. */
+  public static boolean isValidSha256(String text) {
+    return SHA256.matcher(text).matches();
+  }
+
+  public static StoredFile describeLfsObject(String sha256, long size) {
+    return StoredFile.newBuilder()
+        .setKind(StoredFile.Kind.LFS)
+        .setSha256(sha256)
+        .setSize(size)
+        .build();
+  }
+
+  /** Returns whether the complete file is durable here, and defers its cleanup as an orphan. */
+  public boolean has(StoredFile file) throws IOException {
+    Path path = getPath(file);
+    if (!touch(path) || Files.size(path) != file.getSize()) {
+      return false;
+    }
+    // The thread that renamed the file may not have synced the directory yet.
+    source.disk().syncParents(path);
+    return true;
+  }
+
+  /**
+   * Reads a file from {@code offset}. From offset 0, the stream fails before its last byte if the
+   * content is damaged.
+   *
+   * @throws NoSuchFileException if the file is absent
+   */
   public InputStream open(StoredFile file, long offset) throws IOException {
-    throw new UnsupportedOperationException();
+    InputStream content = Channels.newInputStream(FileChannel.open(getPath(file)).position(offset));
+    return offset > 0
+        ? content
+        : new VerifyingInputStream(
+            content,
+            file.getSize(),
+            VerifyingInputStream.newSha256(),
+            file.getSha256(),
+            source.corruptionListener());
+  }
+
+  /** Opens a file that the project's state refers to, so that its absence starts a repair. */
+  public InputStream openReferenced(StoredFile file) throws IOException {
+    try {
+      return open(file, 0);
+    } catch (NoSuchFileException e) {
+      source.corruptionListener().run();
+      throw e;
+    }
   }
 
   /** Returns the offset from which an interrupted {@link #receive} can resume. */
   public long getReceivedSize(StoredFile file) throws IOException {
-    throw new UnsupportedOperationException();
+    try {
+      return Files.size(getPartialPath(file));
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
   }
 
   /**
-   * Appends from {@code offset}; returns whether the file is now complete, verified and durable.
+   * Stores {@code content} as the bytes of {@code file} from {@code offset}, and returns whether
+   * the file is now complete, verified and durable. If the stream ends early or fails, the bytes
+   * are kept for a later call. Concurrent calls never share a partial file and never wait for each
+   * other.
+   *
+   * @throws CorruptDataException if the complete file has another hash; its bytes are discarded
+   * @throws IOException also if {@code offset} is beyond {@link #getReceivedSize}
    */
   @CanIgnoreReturnValue
   public boolean receive(StoredFile file, long offset, InputStream content) throws IOException {
-    throw new UnsupportedOperationException();
+    Path target = getPath(file);
+    Path working = source.disk().newTemporaryPath();
+    if (offset > 0) {
+      Files.move(getPartialPath(file), working, StandardCopyOption.ATOMIC_MOVE);
+    }
+    try {
+      if (!append(working, offset, content, file.getSize())) {
+        return false;
+      }
+      String actualHash = MoreFiles.asByteSource(working).hash(Hashing.sha256()).toString();
+      if (!actualHash.equals(file.getSha256())) {
+        Files.delete(working);
+        throw new CorruptDataException(
+            "received content has SHA-256 %s instead of %s", actualHash, file.getSha256());
+      }
+      touch(working);
+      touch(target);
+      source.disk().publish(working, target);
+      Files.deleteIfExists(getPartialPath(file));
+      return true;
+    } finally {
+      keepForResumption(file, working);
+    }
+  }
+
+  Path getPath(StoredFile file) {
+    checkArgument(isValidSha256(file.getSha256()), "invalid sha256=%s", file.getSha256());
+    return file.getKind() == StoredFile.Kind.LFS
+        ? source.directory().resolve(file.getSha256() + ".lfs")
+        : source.getPackPath(file.getSha256());
+  }
+
+  /** Deletes {@code path} unless it was written or asked for after {@code cutoff}. */
+  void deleteIfUnusedSince(Path path, Instant cutoff) throws IOException {
+    Lock lock = PATH_LOCKS.get(path);
+    lock.lock();
+    try {
+      if (Files.exists(path) && Files.getLastModifiedTime(path).toInstant().isBefore(cutoff)) {
+        Files.delete(path);
+        source.caches().invalidatePack(path);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns whether the file reached {@code size}, in which case it is synced. */
+  private boolean append(Path path, long offset, InputStream content, long size)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (channel.size() < offset) {
+        throw new IOException(
+            "Cannot resume at offset=%d: receivedSize=%d".formatted(offset, channel.size()));
+      }
+      OutputStream output = Channels.newOutputStream(channel.truncate(offset).position(offset));
+      long position = offset;
+      do {
+        source.disk().requireReserve();
+        long length = Math.min(Disk.SYNC_INTERVAL_BYTES, size - position);
+        if (ByteStreams.limit(content, length).transferTo(output) < length) {
+          return false;
+        }
+        channel.force(true);
+        position += length;
+      } while (position < size);
+      return true;
+    }
+  }
+
+  private void keepForResumption(StoredFile file, Path working) throws IOException {
+    if (Files.exists(working) && Files.size(working) > getReceivedSize(file)) {
+      Files.createDirectories(source.directory());
+      Files.move(working, getPartialPath(file), StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.deleteIfExists(working);
+    }
+  }
+
+  private Path getPartialPath(StoredFile file) {
+    return Path.of(getPath(file) + ".partial");
+  }
+
+  /** Restarts the file's grace period, and returns whether it exists. */
+  @CanIgnoreReturnValue
+  private static boolean touch(Path path) throws IOException {
+    Lock lock = PATH_LOCKS.get(path);
+    lock.lock();
+    try {
+      Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } finally {
+      lock.unlock();
+    }
   }
 }

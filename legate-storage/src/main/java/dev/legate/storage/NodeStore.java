@@ -1,35 +1,104 @@
 package dev.legate.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
+import dev.legate.storage.db.Database;
+import dev.legate.storage.db.Keyspace;
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.pack.ObjectCaches;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** All persistent state of one node, except its Raft logs. */
 public final class NodeStore implements AutoCloseable {
-  private NodeStore() {}
+  /** Covers the keys and values of the database, the files and the snapshot stream. */
+  static final int FORMAT_VERSION = 1;
 
-  /** Opens or creates the store and starts its background maintenance. */
+  private static final byte[] FORMAT_VERSION_KEY = "format-version".getBytes(UTF_8);
+
+  private final Path directory;
+  private final NodeResources resources;
+  private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
+  private final Maintenance maintenance;
+
+  private NodeStore(Path directory, NodeResources resources) throws IOException {
+    this.directory = directory;
+    this.resources = resources;
+    this.maintenance = new Maintenance(resources, shards.values(), directory.resolve("last-scrub"));
+  }
+
+  /** Opens or creates the store and starts its background maintenance. It reads no project. */
   public static NodeStore open(Path directory, StorageConfig config, MeterRegistry meters)
       throws IOException {
-    throw new UnsupportedOperationException();
+    Path root = directory.toAbsolutePath().normalize();
+    // Opened first, because its lock keeps a second process out of the directory.
+    var database = new Database(root.resolve("database"), config.databaseCacheBytes());
+    try {
+      requireKnownFormat(database, root);
+      var disk = new Disk(root, config.minimumFreeBytes());
+      disk.syncParents(root.resolve("database"));
+      return new NodeStore(
+          root,
+          new NodeResources(
+              config,
+              database,
+              disk,
+              new ObjectCaches(config.objectCacheBytes()),
+              StorageMeters.register(meters, database, disk)));
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
   }
 
   /** Returns the shard's store, which is empty on first use. */
   public ShardStore openShard(int shardId) {
-    throw new UnsupportedOperationException();
+    return shards.computeIfAbsent(
+        shardId,
+        _ ->
+            new ShardStore(
+                shardId,
+                directory.resolve("shards", Integer.toString(shardId)),
+                resources,
+                maintenance));
   }
 
+  /** Enables the repair of damaged files. Without a source, damage is only reported. */
   public void setRepairSource(RepairSource repairSource) {
-    throw new UnsupportedOperationException();
+    maintenance.getScrubber().setRepairSource(repairSource);
   }
 
   /** Throws a refusal if the disk is nearly full. */
   public void requireFreeSpace() {
-    throw new UnsupportedOperationException();
+    resources.disk().requireSpaceForUpload();
+  }
+
+  Maintenance getMaintenance() {
+    return maintenance;
   }
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    maintenance.close();
+    resources.database().close();
+  }
+
+  private static void requireKnownFormat(Database database, Path root) throws IOException {
+    byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
+    if (stored == null) {
+      try (Database.Batch batch = database.newBatch()) {
+        batch.newWriter(Keyspace.NODE).put(FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
+        batch.write();
+      }
+    } else if (Ints.fromByteArray(stored) > FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d, and this release reads up to version %d; upgrade Legate"
+              .formatted(root, Ints.fromByteArray(stored), FORMAT_VERSION));
+    }
+    database.sync();
   }
 }

@@ -1,57 +1,202 @@
 package dev.legate.storage;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.stream.LogView;
+import dev.legate.storage.ingest.ConnectivityCheck;
+import dev.legate.storage.ingest.PackReceiver;
+import dev.legate.storage.ingest.StagedPack;
+import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.ObjectTables;
+import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.pack.PackFiles;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.pack.TieredObjectReader;
+import dev.legate.storage.proto.PackInfo;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.jspecify.annotations.Nullable;
 
-/** The Git objects and files of one project. The handle is free to create and holds nothing. */
+/**
+ * The Git objects and files of one project. The handle is free to create and holds nothing.
+ *
+ * <p>The store is closed under reachability: with an object it holds all that the object points to.
+ * Objects enter it only through the payload of an accepted command.
+ */
 public final class ProjectObjects {
+  private final ShardStore shard;
+  private final long projectId;
+  private final ObjectSource source;
+
+  ProjectObjects(ShardStore shard, long projectId) {
+    this.shard = shard;
+    this.projectId = projectId;
+    this.source =
+        new ObjectSource(
+            new ObjectTables(shard.getObjectReader(), projectId),
+            shard.getDirectory().resolve(Long.toString(projectId)),
+            shard.getResources().caches(),
+            shard.getResources().disk(),
+            () -> shard.getMaintenance().scheduleRepair(this));
+  }
+
   public ObjectReader newReader() {
-    throw new UnsupportedOperationException();
+    return source.newReader();
   }
 
   public FileStore files() {
-    throw new UnsupportedOperationException();
+    return new FileStore(source);
   }
 
-  /** Reads and checks one pack, and that {@code tips} are complete. Throws RefusedException. */
+  /**
+   * Reads one pack, checks its objects, and checks that they and {@code tips} are complete. The
+   * pack may be thin, and larger than the heap. A failure leaves nothing behind.
+   *
+   * @throws RefusedException if the pack is invalid, incomplete or too large, or the disk is full
+   */
   public Quarantine ingest(InputStream pack, Collection<? extends ObjectId> tips)
       throws IOException {
-    throw new UnsupportedOperationException();
+    NodeResources resources = shard.getResources();
+    resources.disk().requireSpaceForUpload();
+    Timer.Sample sample = Timer.start();
+    ObjectPayload.Builder payload = newPayload();
+    var check = new ConnectivityCheck();
+    try (TieredObjectReader store = source.newReader()) {
+      StagedPack staged =
+          PackReceiver.receive(source, store, pack, resources.config().maxPackBytes(), check);
+      try {
+        check
+            .findRequiredIds(source, store, staged, tips)
+            .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
+      } catch (IOException | RuntimeException e) {
+        staged.close();
+        throw e;
+      }
+      sample.stop(resources.meters().ingests());
+      return new Quarantine(source, staged, payload.build());
+    }
   }
 
   public WritableQuarantine newQuarantine() {
-    throw new UnsupportedOperationException();
+    return new WritableQuarantine(this);
   }
 
-  /** Returns the payload of a command that only points refs at stored objects. */
+  /**
+   * Returns the payload of a command that only points refs at stored objects.
+   *
+   * @throws RefusedException if one of {@code ids} is missing
+   */
   public ObjectPayload referTo(Collection<? extends ObjectId> ids) throws IOException {
-    throw new UnsupportedOperationException();
+    ObjectPayload payload =
+        newPayload()
+            .addAllRequiredIds(ids.stream().map(RawIds::encode).distinct().toList())
+            .build();
+    List<ObjectId> missing = findMissing(payload.getRequiredIdsList());
+    if (!missing.isEmpty()) {
+      throw new RefusedException(Code.INVALID, "missing object " + missing.getFirst().name());
+    }
+    return payload;
   }
 
   public List<ObjectId> findMissing(List<ByteString> requiredIds) throws IOException {
-    throw new UnsupportedOperationException();
+    List<ObjectId> missing = new ArrayList<>();
+    try (ObjectReader reader = newReader()) {
+      for (ByteString rawId : requiredIds) {
+        ObjectId id = RawIds.decode(rawId);
+        if (!reader.has(id)) {
+          missing.add(id);
+        }
+      }
+    }
+    return missing;
   }
 
   /** Returns the payload with the local prune epoch, or empty if a required object is missing. */
   public Optional<ObjectPayload> revalidate(ObjectPayload payload) throws IOException {
-    throw new UnsupportedOperationException();
+    long pruneEpoch = newPayload().getPruneEpoch();
+    return findMissing(payload.getRequiredIdsList()).isEmpty()
+        ? Optional.of(payload.toBuilder().setPruneEpoch(pruneEpoch).build())
+        : Optional.empty();
   }
 
   /** Returns a payload without required IDs that holds everything reachable from {@code tips}. */
   public ObjectPayload buildClosure(Collection<? extends ObjectId> tips) throws IOException {
-    throw new UnsupportedOperationException();
+    ObjectPayload.Builder payload = newPayload();
+    if (!tips.isEmpty()) {
+      try (var builder = new PackBuilder(source)) {
+        builder.addReachable(tips);
+        payload.addFiles(
+            PackFiles.toStoredFile(
+                builder.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity())));
+      }
+    }
+    return payload.build();
   }
 
   /** Writes every object as one Git pack, for the repair of another node. */
   public void writeAllObjects(OutputStream output) throws IOException {
-    throw new UnsupportedOperationException();
+    try (var _ = shard.suspendFileDeletion();
+        var builder = new PackBuilder(source)) {
+      for (ObjectId id : Inventory.take(this).listAllIds()) {
+        builder.add(id);
+      }
+      builder.writeTo(output);
+    }
+  }
+
+  /**
+   * Walks the whole project for objects that no ref and no retained log record reaches. Submit the
+   * result at once: the next record invalidates it.
+   */
+  public Optional<PruneObjects> planPrune() throws IOException {
+    return PrunePlanner.plan(this);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ProjectObjects project
+        && project.shard.equals(shard)
+        && project.projectId == projectId;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(projectId);
+  }
+
+  @Override
+  public String toString() {
+    return "shardId=%d, projectId=%d".formatted(shard.getShardId(), projectId);
+  }
+
+  ShardStore getShard() {
+    return shard;
+  }
+
+  long getProjectId() {
+    return projectId;
+  }
+
+  ObjectSource getSource() {
+    return source;
+  }
+
+  /** Call before looking objects up, so that a prune in between refuses the command. */
+  private ObjectPayload.Builder newPayload() {
+    return ObjectPayload.newBuilder()
+        .setPruneEpoch(new LogView(new Tables(shard.reader(), projectId)).state().getPruneEpoch());
   }
 }

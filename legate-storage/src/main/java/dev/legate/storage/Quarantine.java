@@ -1,29 +1,51 @@
 package dev.legate.storage;
 
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.storage.ingest.StagedPack;
+import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.jspecify.annotations.Nullable;
 
 /** The checked objects of one push, invisible to others until a command stores them. */
 public final class Quarantine implements AutoCloseable {
+  private final ObjectSource source;
+  private final StagedPack pack;
+  private final ObjectPayload requirements;
+  private @Nullable ObjectPayload payload;
+
+  Quarantine(ObjectSource source, StagedPack pack, ObjectPayload requirements) {
+    this.source = source;
+    this.pack = pack;
+    this.requirements = requirements;
+  }
+
   /** Reads the pushed objects and the project's store. */
   public ObjectReader newReader() {
-    throw new UnsupportedOperationException();
+    return source.newReader(pack);
   }
 
   /** Returns whether the pushed pack holds the object. */
   public boolean contains(AnyObjectId id) {
-    throw new UnsupportedOperationException();
+    return pack.findOffset(id) >= 0;
   }
 
-  /** For a large pack, the first call makes its file durable on this node. */
+  /**
+   * Returns the objects for a command. For a large pack, the first call makes its file durable on
+   * this node; if no command is accepted with it, it is deleted as an orphan.
+   */
   public ObjectPayload payload() throws IOException {
-    throw new UnsupportedOperationException();
+    if (payload == null) {
+      ObjectPayload.Builder builder = requirements.toBuilder();
+      pack.addTo(builder);
+      payload = builder.build();
+    }
+    return payload;
   }
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    pack.close();
   }
 }

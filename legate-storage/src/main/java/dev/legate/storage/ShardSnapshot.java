@@ -1,26 +1,131 @@
 package dev.legate.storage;
 
+import com.google.common.primitives.Longs;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.db.Database;
+import dev.legate.storage.db.Keyspace;
+import dev.legate.storage.pack.ObjectTables;
+import dev.legate.storage.pack.PackFiles;
+import dev.legate.storage.proto.ReplicaState;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The state of a shard after one commit. It is cheap and does not block later commits. */
 public final class ShardSnapshot implements AutoCloseable {
+  private final ShardStore shard;
+  private final Database.SnapshotView view;
+  private final ShardKeyspaces keyspaces;
+  private final LogPosition position;
+
+  ShardSnapshot(ShardStore shard, Database.SnapshotView view) {
+    this.shard = shard;
+    this.view = view;
+    ReplicaState state = ShardKeyspaces.readReplicaState(view, shard.getShardId());
+    this.keyspaces = new ShardKeyspaces(shard.getShardId(), state.getKeyspace());
+    this.position = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
+  }
+
   public KeyValueReader reader() {
-    throw new UnsupportedOperationException();
+    return view.newReader(keyspaces.state());
   }
 
   public LogPosition position() {
-    throw new UnsupportedOperationException();
+    return position;
   }
 
-  /** Writes the state with all packs and LFS files. */
+  /**
+   * Writes the state with all packs and LFS files. Files are retained from the start of this call;
+   * it fails if a repack deleted one after the snapshot was opened.
+   */
   public void writeTo(OutputStream output) throws IOException {
-    throw new UnsupportedOperationException();
+    try (var _ = shard.suspendFileDeletion()) {
+      SnapshotCodec.write(this, shard, output);
+    }
   }
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    view.close();
+  }
+
+  Database.View getView() {
+    return view;
+  }
+
+  ShardKeyspaces getKeyspaces() {
+    return keyspaces;
+  }
+
+  ObjectTables getObjectTables(long projectId) {
+    return new ObjectTables(view.newReader(keyspaces.objects()), projectId);
+  }
+
+  /** Returns a view for the parts of a project that do not depend on the local site's name. */
+  ProjectView getProjectView(long projectId) {
+    return new ProjectView(reader(), "", projectId);
+  }
+
+  /** Returns the projects that have state or objects, at the cost of two seeks for each. */
+  SortedSet<Long> listProjectIds() {
+    SortedSet<Long> projectIds = new TreeSet<>();
+    byte[] endKey = Longs.toByteArray(ShardView.SHARD_TABLES_ID);
+    for (Keyspace keyspace : List.of(keyspaces.state(), keyspaces.objects())) {
+      Queue<Long> seekTargets = new ArrayDeque<>(List.of(0L));
+      while (!seekTargets.isEmpty()) {
+        view.newReader(keyspace)
+            .scan(
+                Longs.toByteArray(seekTargets.remove()),
+                endKey,
+                ScanOrder.ASCENDING,
+                (key, _) -> {
+                  projectIds.add(Longs.fromByteArray(key));
+                  seekTargets.add(Longs.fromByteArray(key) + 1);
+                  return false;
+                });
+      }
+    }
+    return projectIds;
+  }
+
+  /**
+   * Returns the files that a project needs: its packs, its LFS objects and those a peer may ask
+   * for.
+   */
+  Set<StoredFile> listReferencedFiles(long projectId) {
+    Set<StoredFile> files = listReferencedPacks(projectId);
+    getProjectView(projectId)
+        .scanLfsObjects(object -> {
+          files.add(FileStore.describeLfsObject(object.getSha256(), object.getSize()));
+          return true;
+        });
+    return files;
+  }
+
+  Set<StoredFile> listReferencedPacks(long projectId) {
+    Set<StoredFile> packs = new LinkedHashSet<>();
+    getObjectTables(projectId)
+        .getManifest()
+        .getPacksList()
+        .forEach(pack -> packs.add(PackFiles.toStoredFile(pack)));
+    getProjectView(projectId)
+        .log()
+        .scanPayloads(payload -> {
+          payload.getFilesList().stream()
+              .filter(file -> file.getKind() == StoredFile.Kind.PACK)
+              .forEach(packs::add);
+          return true;
+        });
+    return packs;
   }
 }

@@ -2,56 +2,244 @@ package dev.legate.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.storage.db.Database;
+import dev.legate.storage.db.Keyspace;
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.proto.ReplicaState;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** One replica of a shard. One thread commits; any thread reads. */
+/**
+ * One replica of a shard. Any thread may read; {@link #commit}, {@link #importSnapshot} and {@link
+ * #destroy} must not overlap each other.
+ */
 public final class ShardStore {
+  private final int shardId;
+  private final Path directory;
+  private final NodeResources resources;
+  private final Database database;
+  private final Maintenance maintenance;
+  private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
+  private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
+
+  /** Orders commits against the manifest updates of repacks and repairs. */
+  private final Object writeLock = new Object();
+
+  /** Keeps the durable position from moving back. */
+  private final Object flushLock = new Object();
+
+  /** Held shared by snapshot transfers, and exclusively while a file is deleted. */
+  private final ReadWriteLock fileDeletionLock = new ReentrantReadWriteLock();
+
+  private volatile ShardKeyspaces keyspaces;
+  private volatile LogPosition appliedPosition;
+  private volatile LogPosition durablePosition;
+  private final AtomicLong replacementCount = new AtomicLong();
+
+  ShardStore(int shardId, Path directory, NodeResources resources, Maintenance maintenance) {
+    this.shardId = shardId;
+    this.directory = directory;
+    this.resources = resources;
+    this.database = resources.database();
+    this.maintenance = maintenance;
+    ReplicaState state = ShardKeyspaces.readReplicaState(database.latest(), shardId);
+    keyspaces = new ShardKeyspaces(shardId, state.getKeyspace());
+    appliedPosition = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
+    // RocksDB flushes what it recovers from its write-ahead log.
+    durablePosition = appliedPosition;
+  }
+
   /** Reads the latest state. Successive reads may see different commits. */
   public KeyValueReader reader() {
-    throw new UnsupportedOperationException();
+    return stateReader;
   }
 
   public ShardSnapshot openSnapshot() {
-    throw new UnsupportedOperationException();
+    return new ShardSnapshot(this, database.openSnapshot());
   }
 
   public ProjectObjects objects(long projectId) {
-    throw new UnsupportedOperationException();
+    return new ProjectObjects(this, projectId);
   }
 
-  /** Atomically writes the buffer, the objects and prunes of {@code commands}, and the position. */
+  /**
+   * Atomically writes the mutations, objects and position of one or more log entries, without a
+   * sync.
+   *
+   * @param commands those whose outcome stores objects, in log order. The files that they name must
+   *     be present.
+   */
   public void commit(WriteBuffer buffer, List<Command> commands, long term, long index) {
-    throw new UnsupportedOperationException();
+    var position = new LogPosition(term, index);
+    synchronized (writeLock) {
+      var objectBuffer = new WriteBuffer(objectReader);
+      for (Command command : commands) {
+        ProjectObjects project = objects(command.getProjectId());
+        var mutation = new ObjectMutation(project.getSource(), objectBuffer);
+        mutation.apply(command);
+        maintenance.scheduleRepackIfNeeded(project, mutation.finish());
+      }
+      try (Database.Batch batch = database.newBatch()) {
+        buffer.writeTo(batch.newWriter(keyspaces.state()));
+        objectBuffer.writeTo(batch.newWriter(keyspaces.objects()));
+        keyspaces.activate(batch, position);
+        batch.write();
+      }
+      appliedPosition = position;
+    }
   }
 
   public LogPosition getAppliedPosition() {
-    throw new UnsupportedOperationException();
+    return appliedPosition;
   }
 
+  /** Returns the last position that is known to survive a power failure. */
   public LogPosition getDurablePosition() {
-    throw new UnsupportedOperationException();
+    return durablePosition;
   }
 
   /** Makes every finished commit durable and returns the durable position. */
   @CanIgnoreReturnValue
   public LogPosition flush() throws IOException {
-    throw new UnsupportedOperationException();
+    synchronized (flushLock) {
+      LogPosition position = appliedPosition;
+      database.sync();
+      durablePosition = position;
+      return position;
+    }
   }
 
   /**
-   * Replaces the state with the output of {@link ShardSnapshot#writeTo}, atomically and durably.
+   * Durably replaces the state with the output of {@link ShardSnapshot#writeTo}. Readers, and a
+   * restart after a crash, see either the old state or the new one.
    */
   @CanIgnoreReturnValue
   public LogPosition importSnapshot(InputStream input) throws IOException {
-    throw new UnsupportedOperationException();
+    try (var _ = suspendFileDeletion()) {
+      ShardKeyspaces target = keyspaces.getOtherSlot();
+      target.clear(database);
+      switchTo(target, SnapshotCodec.read(input, this, target));
+      return flush();
+    }
   }
 
   /** Deletes the shard's state and files, which leaves it empty. */
   public void destroy() throws IOException {
-    throw new UnsupportedOperationException();
+    ShardKeyspaces target = keyspaces.getOtherSlot();
+    target.clear(database);
+    switchTo(target, LogPosition.NONE);
+    flush();
+    Disk.deleteRecursively(directory);
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  NodeResources getResources() {
+    return resources;
+  }
+
+  Maintenance getMaintenance() {
+    return maintenance;
+  }
+
+  KeyValueReader getObjectReader() {
+    return objectReader;
+  }
+
+  /** Returns how often the whole state has been replaced since the store was opened. */
+  long getReplacementCount() {
+    return replacementCount.get();
+  }
+
+  /**
+   * Changes where a project's objects are kept, unless the state was replaced after the caller
+   * planned the change or {@code update} returns false. Returns whether it did.
+   */
+  boolean updateManifest(
+      ProjectObjects project, long expectedReplacementCount, Predicate<ObjectMutation> update) {
+    synchronized (writeLock) {
+      var buffer = new WriteBuffer(objectReader);
+      var mutation = new ObjectMutation(project.getSource(), buffer);
+      if (replacementCount.get() != expectedReplacementCount || !update.test(mutation)) {
+        return false;
+      }
+      mutation.finish();
+      try (Database.Batch batch = database.newBatch()) {
+        buffer.writeTo(batch.newWriter(keyspaces.objects()));
+        batch.write();
+      }
+      return true;
+    }
+  }
+
+  Closeable suspendFileDeletion() {
+    Lock lock = fileDeletionLock.readLock();
+    lock.lock();
+    return lock::unlock;
+  }
+
+  /** Returns the lock that a deletion needs. A snapshot transfer can hold it for hours. */
+  Lock getFileDeletionLock() {
+    return fileDeletionLock.writeLock();
+  }
+
+  private void switchTo(ShardKeyspaces target, LogPosition position) {
+    synchronized (writeLock) {
+      try (Database.Batch batch = database.newBatch()) {
+        target.activate(batch, position);
+        batch.write();
+      }
+      keyspaces = target;
+      appliedPosition = position;
+      replacementCount.incrementAndGet();
+      target.getOtherSlot().clear(database);
+    }
+  }
+
+  /** Never reads from a slot that an import has cleared. */
+  private final class LatestReader implements KeyValueReader {
+    private final Function<ShardKeyspaces, Keyspace> selector;
+
+    LatestReader(Function<ShardKeyspaces, Keyspace> selector) {
+      this.selector = selector;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      long countBefore = replacementCount.get();
+      byte[] value = database.latest().get(selector.apply(keyspaces), key);
+      return replacementCount.get() == countBefore ? value : get(key);
+    }
+
+    @Override
+    public void scan(
+        byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+      try (ShardSnapshot snapshot = openSnapshot()) {
+        snapshot
+            .getView()
+            .newReader(selector.apply(snapshot.getKeyspaces()))
+            .scan(startKey, endKey, order, visitor);
+      }
+    }
   }
 }

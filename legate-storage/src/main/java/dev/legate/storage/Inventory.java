@@ -1,0 +1,65 @@
+package dev.legate.storage;
+
+import com.google.common.collect.Iterables;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ref.RefNames;
+import dev.legate.storage.pack.ObjectTables;
+import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.proto.PackInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Where a project's objects were at one moment.
+ *
+ * @param replacementCount see {@link ShardStore#updateManifest}
+ * @param logPosition the position of the project's log
+ * @param tips what the branches and tags pointed to
+ */
+record Inventory(
+    ProjectObjects project,
+    long replacementCount,
+    long logPosition,
+    ObjectManifest manifest,
+    List<ObjectId> hotIds,
+    List<ObjectId> tombstones,
+    Set<ObjectId> tips) {
+  static Inventory take(ProjectObjects project) {
+    long replacementCount = project.getShard().getReplacementCount();
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      ObjectTables tables = snapshot.getObjectTables(project.getProjectId());
+      ProjectView view = snapshot.getProjectView(project.getProjectId());
+      Set<ObjectId> tips =
+          Stream.of(RefNames.BRANCH_PREFIX, RefNames.TAG_PREFIX)
+              .flatMap(prefix -> view.refs().list(prefix).stream())
+              .map(ref -> ObjectId.fromString(ref.getObjectId()))
+              .collect(Collectors.toSet());
+      return new Inventory(
+          project,
+          replacementCount,
+          view.log().state().getPosition(),
+          tables.getManifest(),
+          tables.listHotIds(),
+          tables.listTombstones(),
+          tips);
+    }
+  }
+
+  /** Returns the IDs in {@code packs} and in the hot tier, with duplicates and pruned objects. */
+  Iterable<ObjectId> listIds(List<PackInfo> packs) throws IOException {
+    List<List<ObjectId>> parts = new ArrayList<>(List.of(hotIds));
+    for (PackInfo pack : packs) {
+      parts.add(project.getSource().listIds(pack));
+    }
+    return Iterables.concat(parts);
+  }
+
+  Iterable<ObjectId> listAllIds() throws IOException {
+    return listIds(manifest.getPacksList());
+  }
+}

@@ -1,0 +1,206 @@
+package dev.legate.storage;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.proto.ObjectManifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schedules a node's repacks, repairs and scrubs. It holds nothing for a project that needs none.
+ */
+final class Maintenance implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
+
+  /** Lets a burst of pushes share one repack. */
+  private static final Duration REPACK_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+  private static final Duration MIN_DELAY_AFTER_START = Duration.ofMinutes(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** One each for a scrub, a full repack and the short tasks. */
+  private static final int THREAD_COUNT = 3;
+
+  private final NodeResources resources;
+  private final Collection<ShardStore> shards;
+  private final Path scrubMarker;
+  private final Repacker repacker;
+  private final Scrubber scrubber;
+
+  /** Platform threads, because a repack would occupy a carrier of the request threads. */
+  private final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(
+          THREAD_COUNT,
+          Thread.ofPlatform().name("storage-maintenance-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  /** Projects with a queued or running task. Each has at most one. */
+  private final Set<ProjectObjects> scheduledProjects = ConcurrentHashMap.newKeySet();
+
+  private final Set<ProjectObjects> damagedProjects = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Starts the periodic scrub.
+   *
+   * @param shards a live view of the open shards
+   * @param scrubMarker a file whose modification time is the end of the last scrub
+   */
+  Maintenance(NodeResources resources, Collection<ShardStore> shards, Path scrubMarker)
+      throws IOException {
+    this.resources = resources;
+    this.shards = shards;
+    this.scrubMarker = scrubMarker;
+    var budget = new IoBudget(resources.config().maintenanceBytesPerSecond());
+    this.repacker = new Repacker(resources, budget);
+    this.scrubber = new Scrubber(resources, budget);
+
+    if (!Files.exists(scrubMarker)) {
+      MoreFiles.touch(scrubMarker);
+    }
+    long interval = resources.config().scrubInterval().toMillis();
+    long elapsed = System.currentTimeMillis() - Files.getLastModifiedTime(scrubMarker).toMillis();
+    long delay =
+        Math.clamp(
+            interval - elapsed, Math.min(interval, MIN_DELAY_AFTER_START.toMillis()), interval);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> tryRun("scrub", this::scrub), delay, interval, TimeUnit.MILLISECONDS);
+  }
+
+  Repacker getRepacker() {
+    return repacker;
+  }
+
+  Scrubber getScrubber() {
+    return scrubber;
+  }
+
+  void scheduleRepackIfNeeded(ProjectObjects project, ObjectManifest manifest) {
+    if (!(RepackPlan.choose(manifest, resources.config().repackObjectCount())
+        instanceof RepackPlan.None)) {
+      schedule(project, REPACK_DELAY);
+    }
+  }
+
+  void scheduleRepair(ProjectObjects project) {
+    damagedProjects.add(project);
+    schedule(project, Duration.ZERO);
+  }
+
+  /** Verifies all data, deletes orphans, and finds the repacks that a restart has forgotten. */
+  void scrub() throws IOException {
+    for (ShardStore shard : shards) {
+      for (long projectId : listProjectIds(shard)) {
+        if (executor.isShutdown()) {
+          return;
+        }
+        ProjectObjects project = shard.objects(projectId);
+        tryRun("scrub of " + project, () -> scrubProject(project));
+      }
+    }
+    MoreFiles.touch(scrubMarker);
+    try {
+      resources.database().verifyChecksums();
+    } catch (UncheckedIOException e) {
+      resources.meters().corruptions().increment();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT)) {
+      logger.warn("Storage maintenance is still running after {}", CLOSE_TIMEOUT);
+    }
+  }
+
+  private void scrubProject(ProjectObjects project) throws IOException {
+    if (!scrubber.findDamagedFiles(project).isEmpty()) {
+      scheduleRepair(project);
+      return;
+    }
+    FileCleanup.deleteOrphans(project, Instant.now().minus(resources.config().orphanGracePeriod()));
+    scheduleRepackIfNeeded(project, project.getSource().tables().getManifest());
+  }
+
+  private void schedule(ProjectObjects project, Duration delay) {
+    if (scheduledProjects.add(project)) {
+      submit(project, delay);
+    }
+  }
+
+  private void submit(ProjectObjects project, Duration delay) {
+    var _ = executor.schedule(() -> maintain(project), delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void maintain(ProjectObjects project) {
+    boolean succeeded =
+        tryRun(
+            "maintenance of " + project,
+            () -> {
+              if (damagedProjects.contains(project)) {
+                scrubber.repair(project);
+                damagedProjects.remove(project);
+              }
+              repacker.repack(project);
+            });
+    if (!succeeded) {
+      submit(project, RETRY_DELAY);
+      return;
+    }
+    scheduledProjects.remove(project);
+    // Requests that arrived during the task were not queued.
+    if (damagedProjects.contains(project)) {
+      schedule(project, Duration.ZERO);
+    }
+    scheduleRepackIfNeeded(project, project.getSource().tables().getManifest());
+  }
+
+  @CanIgnoreReturnValue
+  private boolean tryRun(String description, Task task) {
+    try {
+      task.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (!executor.isShutdown()) {
+        logger.error("Failed: {}", description, e);
+        resources.meters().maintenanceFailures().increment();
+      }
+      return false;
+    }
+  }
+
+  /** Includes projects of which only files are left. */
+  private static Set<Long> listProjectIds(ShardStore shard) throws IOException {
+    try (ShardSnapshot snapshot = shard.openSnapshot()) {
+      Set<Long> projectIds = snapshot.listProjectIds();
+      Disk.listDirectory(shard.getDirectory()).stream()
+          .map(path -> Longs.tryParse(path.getFileName().toString()))
+          .filter(Objects::nonNull)
+          .forEach(projectIds::add);
+      return projectIds;
+    }
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.legate.storage;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.InlineObject;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.ObjectTables;
+import dev.legate.storage.pack.PackFiles;
+import dev.legate.storage.pack.PackFormat;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.proto.HotObject;
+import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.proto.PackInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.ObjectStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes one project's manifest, hot objects and tombstones in a write buffer. */
+final class ObjectMutation {
+  private static final Logger logger = LoggerFactory.getLogger(ObjectMutation.class);
+
+  /** Each push extends the chain of every tree and blob that it changes. */
+  static final int MAX_HOT_DELTA_DEPTH = 32;
+
+  private final WriteBuffer buffer;
+  private final ObjectTables tables;
+  private final ObjectSource source;
+  private final ObjectManifest.Builder manifest;
+
+  ObjectMutation(ObjectSource committed, WriteBuffer buffer) {
+    this.buffer = buffer;
+    this.tables = new ObjectTables(buffer, committed.tables().projectId());
+    this.source = committed.withTables(tables);
+    this.manifest = tables.getManifest().toBuilder();
+  }
+
+  void apply(Command command) {
+    if (command.hasPruneObjects()) {
+      command.getPruneObjects().getObjectIdsList().forEach(id -> addTombstone(RawIds.decode(id)));
+      return;
+    }
+    for (StoredFile file : command.getObjects().getFilesList()) {
+      if (file.getKind() == StoredFile.Kind.PACK) {
+        addReceivedPack(PackFiles.fromStoredFile(file));
+      }
+    }
+    command.getObjects().getObjectsList().forEach(this::addHotObject);
+  }
+
+  ObjectManifest getManifest() {
+    return manifest.build();
+  }
+
+  /** Puts {@code added}, newest first, in the place of {@code removed}. */
+  void replacePacks(Collection<PackInfo> removed, List<PackInfo> added) {
+    Map<String, PackInfo> packsByHash = new LinkedHashMap<>();
+    added.forEach(pack -> packsByHash.put(pack.getSha256(), pack));
+    manifest.getPacksList().stream()
+        .filter(pack -> !removed.contains(pack))
+        .forEach(pack -> packsByHash.putIfAbsent(pack.getSha256(), pack));
+    manifest.clearPacks().addAllPacks(packsByHash.values());
+  }
+
+  void removeHotObjects(List<ObjectId> ids, long totalBytes) {
+    ids.forEach(id -> buffer.delete(tables.encodeHotKey(id)));
+    manifest
+        .setHotObjectCount(manifest.getHotObjectCount() - ids.size())
+        .setHotBytes(manifest.getHotBytes() - totalBytes);
+  }
+
+  /** Removes a tombstone that is known to exist. */
+  void removeTombstone(ObjectId id) {
+    buffer.delete(tables.encodeTombstoneKey(id));
+    countTombstones(-1);
+  }
+
+  /** Writes the manifest to the buffer and returns it. */
+  @CanIgnoreReturnValue
+  ObjectManifest finish() {
+    ObjectManifest result = manifest.build();
+    buffer.put(tables.encodeManifestKey(), result.toByteArray());
+    return result;
+  }
+
+  private void addReceivedPack(PackInfo pack) {
+    replacePacks(List.of(), List.of(pack));
+    if (manifest.getTombstoneCount() > 0) {
+      try {
+        tables.listTombstones().stream()
+            .filter(source.listIds(pack)::contains)
+            .forEach(this::removeTombstone);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void addHotObject(InlineObject inline) {
+    ObjectId id = RawIds.decode(inline.getId());
+    if (manifest.getTombstoneCount() > 0 && tables.hasTombstone(id)) {
+      removeTombstone(id);
+    }
+    // A revert sends an old object as a delta against its successor: overwriting would be a cycle.
+    if (tables.findHotObject(id) != null) {
+      return;
+    }
+    HotObject object =
+        HotObject.newBuilder()
+            .setType(inline.getType())
+            .setInflatedSize(inline.getInflatedSize())
+            .setBaseId(inline.getBaseId())
+            .setDeflated(inline.getDeflated())
+            .setDepth(computeDepth(inline))
+            .build();
+    buffer.put(tables.encodeHotKey(id), object.toByteArray());
+    if (object.getDepth() > MAX_HOT_DELTA_DEPTH) {
+      object = convertToWhole(id, object);
+      buffer.put(tables.encodeHotKey(id), object.toByteArray());
+    }
+    manifest
+        .setHotObjectCount(manifest.getHotObjectCount() + 1)
+        .setHotBytes(manifest.getHotBytes() + object.getDeflated().size());
+  }
+
+  private int computeDepth(InlineObject inline) {
+    if (inline.getBaseId().isEmpty()) {
+      return 0;
+    }
+    HotObject base = tables.findHotObject(RawIds.decode(inline.getBaseId()));
+    return base == null ? 1 : base.getDepth() + 1;
+  }
+
+  /** Each node cuts its own chains, because their lengths depend on when it last repacked. */
+  private HotObject convertToWhole(ObjectId id, HotObject delta) {
+    try (ObjectReader reader = source.newReader();
+        ObjectStream content = reader.open(id).openStream()) {
+      ByteString.Output deflated = ByteString.newOutput();
+      PackFormat.deflate(content, deflated);
+      return HotObject.newBuilder()
+          .setType(delta.getType())
+          .setInflatedSize(content.getSize())
+          .setDeflated(deflated.toByteString())
+          .build();
+    } catch (IOException e) {
+      // A damaged base must not stop the shard. The delta is readable again after the repair.
+      logger.warn(
+          "Keeping a long delta chain: projectId={}, objectId={}",
+          tables.projectId(),
+          id.name(),
+          e);
+      return delta;
+    }
+  }
+
+  private void addTombstone(ObjectId id) {
+    if (!tables.hasTombstone(id)) {
+      buffer.put(tables.encodeTombstoneKey(id), new byte[0]);
+      countTombstones(1);
+    }
+  }
+
+  private void countTombstones(int delta) {
+    manifest
+        .setTombstoneCount(manifest.getTombstoneCount() + delta)
+        .setTombstoneVersion(manifest.getTombstoneVersion() + 1);
+  }
+}

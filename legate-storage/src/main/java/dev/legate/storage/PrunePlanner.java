@@ -1,0 +1,192 @@
+package dev.legate.storage;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.ingest.Referents;
+import dev.legate.storage.pack.PackFiles;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.pack.TieredObjectReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Finds the objects that a site may drop. The roots are all refs and everything that a retained log
+ * record mentions, which pins the outbox and the history of the retention window.
+ */
+final class PrunePlanner {
+  /** Keeps the command within one Raft entry. */
+  private static final int MAX_OBJECT_COUNT = 40_000;
+
+  private static final int MAX_CATCH_UP_ROUNDS = 10;
+
+  private final ProjectObjects project;
+  private final TieredObjectReader reader;
+  private final Set<ObjectId> reachable = new HashSet<>();
+  private long markedPosition;
+
+  private PrunePlanner(ProjectObjects project, TieredObjectReader reader) {
+    this.project = project;
+    this.reader = reader;
+  }
+
+  static Optional<PruneObjects> plan(ProjectObjects project) throws IOException {
+    return plan(project, MAX_OBJECT_COUNT);
+  }
+
+  static Optional<PruneObjects> plan(ProjectObjects project, int maxObjectCount)
+      throws IOException {
+    Inventory inventory;
+    Iterable<ObjectId> candidates;
+    // Listed before the roots, so that objects which arrive during the walk are never candidates.
+    try (var _ = project.getShard().suspendFileDeletion()) {
+      inventory = Inventory.take(project);
+      candidates = inventory.listAllIds();
+    }
+    // A project without a log entry is receiving a snapshot, whose objects precede its refs.
+    if (inventory.logPosition() == 0 || !RepackPlan.fitsInHeap(inventory.manifest())) {
+      return Optional.empty();
+    }
+    try (TieredObjectReader reader = project.getSource().newReader()) {
+      return new PrunePlanner(project, reader)
+          .selectUnreachable(candidates, inventory.logPosition(), maxObjectCount);
+    }
+  }
+
+  private Optional<PruneObjects> selectUnreachable(
+      Iterable<ObjectId> candidates, long candidatePosition, int maxObjectCount)
+      throws IOException {
+    markRoots(true);
+    Deque<ObjectId> unreachable = sortReferrersFirst(candidates);
+    // Each round is shorter than the last, so a busy project still gets a current plan.
+    for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
+      long previousPosition = markedPosition;
+      LogState log = markRoots(false);
+      if (log.getPayloadTrimmedPosition() > candidatePosition) {
+        // A newer object may point to a candidate, and the payload that would say so is gone.
+        return Optional.empty();
+      }
+      if (markedPosition == previousPosition) {
+        break;
+      }
+    }
+    List<ByteString> ids =
+        unreachable.stream()
+            .filter(id -> !reachable.contains(id))
+            .limit(maxObjectCount)
+            .map(RawIds::encode)
+            .toList();
+    return ids.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            PruneObjects.newBuilder()
+                .setExpectedLogPosition(markedPosition)
+                .addAllObjectIds(ids)
+                .build());
+  }
+
+  /**
+   * Marks what the log entries after {@link #markedPosition} reach, and returns the log's state.
+   */
+  @CanIgnoreReturnValue
+  private LogState markRoots(boolean includeRefs) throws IOException {
+    Deque<ObjectId> pending = new ArrayDeque<>();
+    List<StoredFile> files = new ArrayList<>();
+    LogState state;
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      ProjectView view = snapshot.getProjectView(project.getProjectId());
+      if (includeRefs) {
+        view.refs().scan("", ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
+        view.refs().scanReviewRefs("", ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
+      }
+      view.log()
+          .scan(
+              markedPosition + 1,
+              logged -> {
+                ObjectPayload payload = view.log().getPayload(logged.position());
+                addRoots(logged.record(), payload, pending);
+                files.addAll(payload.getFilesList());
+                return true;
+              });
+      state = view.log().state();
+    }
+    mark(pending);
+    for (StoredFile file : files) {
+      if (file.getKind() == StoredFile.Kind.PACK) {
+        project.getSource().listIds(PackFiles.fromStoredFile(file)).stream()
+            .filter(id -> !reachable.contains(id))
+            .forEach(pending::add);
+        mark(pending);
+      }
+    }
+    markedPosition = state.getPosition();
+    return state;
+  }
+
+  private static void addRoots(
+      ProjectRecord record, ObjectPayload payload, Collection<ObjectId> roots) {
+    for (Change change : record.getChangesList()) {
+      Stream.of(change.getRef().getOldId(), change.getRef().getNewId())
+          .filter(id -> !id.isEmpty())
+          .forEach(id -> roots.add(ObjectId.fromString(id)));
+    }
+    payload.getRequiredIdsList().forEach(id -> roots.add(RawIds.decode(id)));
+    payload.getObjectsList().forEach(object -> roots.add(RawIds.decode(object.getId())));
+  }
+
+  private void mark(Deque<ObjectId> pending) throws IOException {
+    while (!pending.isEmpty()) {
+      ObjectId id = pending.removeLast();
+      if (reachable.add(id)) {
+        listReferents(id).stream()
+            .filter(referent -> !reachable.contains(referent))
+            .forEach(pending::add);
+      }
+    }
+  }
+
+  /** Sorts topologically, so that pruning any prefix leaves the store closed under reachability. */
+  private Deque<ObjectId> sortReferrersFirst(Iterable<ObjectId> candidates) throws IOException {
+    record Frame(ObjectId id, Iterator<ObjectId> referents) {}
+    Deque<ObjectId> sorted = new ArrayDeque<>();
+    Set<ObjectId> visited = new HashSet<>();
+    Deque<Frame> stack = new ArrayDeque<>();
+    Iterator<ObjectId> roots = candidates.iterator();
+    while (roots.hasNext() || !stack.isEmpty()) {
+      Iterator<ObjectId> current = stack.isEmpty() ? roots : stack.getFirst().referents();
+      if (current.hasNext()) {
+        ObjectId id = current.next();
+        if (!reachable.contains(id) && visited.add(id) && reader.has(id)) {
+          stack.push(new Frame(id, listReferents(id).iterator()));
+        }
+      } else {
+        sorted.addFirst(stack.pop().id());
+      }
+    }
+    return sorted;
+  }
+
+  private List<ObjectId> listReferents(ObjectId id) throws IOException {
+    int type = reader.findType(id);
+    return type == OBJ_BLOB || type == OBJ_BAD ? List.of() : Referents.list(reader.open(id));
+  }
+}

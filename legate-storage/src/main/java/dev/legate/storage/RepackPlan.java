@@ -1,0 +1,91 @@
+package dev.legate.storage;
+
+import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.proto.PackInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What to repack. Pack weights form a geometric progression, so a project has a logarithmic number
+ * of packs and each object is rewritten a logarithmic number of times.
+ */
+sealed interface RepackPlan {
+  /** Fetches pay for each object as well as for each byte. */
+  long WEIGHT_PER_OBJECT = 1 << 10;
+
+  /** A full repack is due when the newer objects weigh this fraction of its last output. */
+  int FULL_REPACK_DIVISOR = 4;
+
+  int MAX_PACK_COUNT = 12;
+  long MAX_HOT_BYTES = 8 << 20;
+
+  /** A full repack keeps every object's ID and bookkeeping on the heap. */
+  long MAX_FULL_REPACK_OBJECT_COUNT = Runtime.getRuntime().maxMemory() / 768;
+
+  record None() implements RepackPlan {}
+
+  /** Merges the hot objects and {@code packs} into one pack, without reading their content. */
+  record Incremental(List<PackInfo> packs) implements RepackPlan {}
+
+  /** Rewrites everything in traversal order with bitmaps, and drops pruned objects. */
+  record Full() implements RepackPlan {}
+
+  static RepackPlan choose(ObjectManifest manifest, int objectCountThreshold) {
+    List<PackInfo> newerPacks = new ArrayList<>();
+    long hotWeight = manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
+    long newerWeight = hotWeight;
+    long newerObjectCount = manifest.getHotObjectCount();
+    long settledWeight = 0;
+    for (PackInfo pack : manifest.getPacksList()) {
+      if (pack.getKind() == PackInfo.Kind.REACHABLE || pack.getKind() == PackInfo.Kind.REMAINDER) {
+        settledWeight += getWeight(pack);
+      } else {
+        newerPacks.add(pack);
+        newerWeight += getWeight(pack);
+        newerObjectCount += pack.getObjectCount();
+      }
+    }
+    boolean outgrown =
+        newerObjectCount >= objectCountThreshold
+            && newerWeight * FULL_REPACK_DIVISOR >= settledWeight;
+    if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
+      return new Full();
+    }
+    if (manifest.getHotObjectCount() < objectCountThreshold
+        && manifest.getHotBytes() < MAX_HOT_BYTES
+        && newerPacks.size() <= MAX_PACK_COUNT) {
+      return new None();
+    }
+    List<PackInfo> merged = selectSmallest(newerPacks, hotWeight);
+    return merged.isEmpty() && hotWeight == 0 ? new None() : new Incremental(merged);
+  }
+
+  static boolean fitsInHeap(ObjectManifest manifest) {
+    return manifest.getHotObjectCount()
+            + manifest.getPacksList().stream().mapToLong(PackInfo::getObjectCount).sum()
+        <= MAX_FULL_REPACK_OBJECT_COUNT;
+  }
+
+  /** Returns the fewest packs to merge so that each other pack weighs twice all smaller ones. */
+  private static List<PackInfo> selectSmallest(List<PackInfo> packs, long hotWeight) {
+    List<PackInfo> ascending =
+        packs.stream().sorted(Comparator.comparingLong(RepackPlan::getWeight)).toList();
+    int count = 0;
+    long smallerWeight = hotWeight;
+    long objectCount = 0;
+    for (int index = 0; index < ascending.size(); index++) {
+      PackInfo pack = ascending.get(index);
+      objectCount += pack.getObjectCount();
+      if (getWeight(pack) < 2 * smallerWeight && objectCount <= MAX_FULL_REPACK_OBJECT_COUNT) {
+        count = index + 1;
+      }
+      smallerWeight += getWeight(pack);
+    }
+    return ascending.subList(0, count);
+  }
+
+  private static long getWeight(PackInfo pack) {
+    return pack.getSize() + pack.getObjectCount() * WEIGHT_PER_OBJECT;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.legate.storage;
+
+import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.proto.PackInfo;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Rewrites a project's packs on this node, without blocking pushes, fetches or snapshots. It never
+ * changes which objects the project has: only a replicated prune does that.
+ */
+final class Repacker {
+  private final NodeResources resources;
+  private final IoBudget budget;
+
+  /** Limits the heap that full repacks use, and leaves a thread for incremental ones. */
+  private final Semaphore fullRepackPermit = new Semaphore(1);
+
+  Repacker(NodeResources resources, IoBudget budget) {
+    this.resources = resources;
+    this.budget = budget;
+  }
+
+  /** Runs the repack that is due, if any. Calls for one project must not overlap. */
+  void repack(ProjectObjects project) throws IOException {
+    switch (RepackPlan.choose(
+        project.getSource().tables().getManifest(), resources.config().repackObjectCount())) {
+      case RepackPlan.None _ -> {}
+      case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
+      case RepackPlan.Full _ -> {
+        if (fullRepackPermit.tryAcquire()) {
+          try {
+            repackFully(project);
+          } finally {
+            fullRepackPermit.release();
+          }
+        }
+      }
+    }
+  }
+
+  void repackIncrementally(ProjectObjects project, List<PackInfo> inputs) throws IOException {
+    Timer.Sample sample = Timer.start();
+    Inventory inventory = Inventory.take(project);
+    List<PackInfo> outputs = new ArrayList<>();
+    try (var builder = new PackBuilder(project.getSource())) {
+      for (ObjectId id : inventory.listIds(inputs)) {
+        builder.add(id);
+      }
+      publishUnlessEmpty(builder, PackInfo.Kind.INCREMENTAL, outputs);
+    }
+    // Other packs may hold copies of pruned objects, so the tombstones stay.
+    install(inventory, inputs, outputs, List.of());
+    sample.stop(resources.meters().incrementalRepacks());
+  }
+
+  void repackFully(ProjectObjects project) throws IOException {
+    Timer.Sample sample = Timer.start();
+    ObjectSource source = project.getSource();
+    Inventory inventory = Inventory.take(project);
+    List<PackInfo> outputs = new ArrayList<>();
+    // Review refs stay out of this pack, so that a default clone can be served as a copy of it.
+    try (var builder = new PackBuilder(source)) {
+      builder.optimizeForFetches();
+      builder.addReachable(inventory.tips());
+      publishUnlessEmpty(builder, PackInfo.Kind.REACHABLE, outputs);
+    }
+    List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
+    try (var builder = new PackBuilder(source)) {
+      for (ObjectId id : inventory.listAllIds()) {
+        if (!reachable.contains(id)) {
+          builder.add(id);
+        }
+      }
+      publishUnlessEmpty(builder, PackInfo.Kind.REMAINDER, outputs);
+    }
+    install(inventory, inventory.manifest().getPacksList(), outputs, inventory.tombstones());
+    sample.stop(resources.meters().fullRepacks());
+  }
+
+  private void publishUnlessEmpty(PackBuilder builder, PackInfo.Kind kind, List<PackInfo> outputs)
+      throws IOException {
+    if (!builder.isEmpty()) {
+      outputs.add(builder.publish(kind, budget::throttle));
+    }
+  }
+
+  /** Atomically replaces {@code inputs} and the inventory's hot objects with {@code outputs}. */
+  private static void install(
+      Inventory inventory,
+      List<PackInfo> inputs,
+      List<PackInfo> outputs,
+      List<ObjectId> obsoleteTombstones)
+      throws IOException {
+    ProjectObjects project = inventory.project();
+    boolean installed =
+        project
+            .getShard()
+            .updateManifest(
+                project,
+                inventory.replacementCount(),
+                mutation -> {
+                  ObjectManifest current = mutation.getManifest();
+                  // The outputs omit pruned objects, and a push may have brought one back since.
+                  if (current.getTombstoneVersion() != inventory.manifest().getTombstoneVersion()
+                      || !current.getPacksList().containsAll(inputs)) {
+                    return false;
+                  }
+                  mutation.replacePacks(inputs, outputs);
+                  mutation.removeHotObjects(inventory.hotIds(), inventory.manifest().getHotBytes());
+                  obsoleteTombstones.forEach(mutation::removeTombstone);
+                  return true;
+                });
+    FileCleanup.deleteReplacedPacks(project, installed ? inputs : outputs);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.legate.storage;
+
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.ingest.PackReceiver;
+import dev.legate.storage.ingest.StagedPack;
+import dev.legate.storage.io.Spool;
+import dev.legate.storage.io.VerifyingInputStream;
+import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.PackFiles;
+import dev.legate.storage.proto.PackInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies a project's files against their hashes, and replaces damaged ones from another node. */
+final class Scrubber {
+  private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
+
+  private final NodeResources resources;
+  private final IoBudget budget;
+  private volatile @Nullable RepairSource repairSource;
+
+  Scrubber(NodeResources resources, IoBudget budget) {
+    this.resources = resources;
+    this.budget = budget;
+  }
+
+  void setRepairSource(RepairSource repairSource) {
+    this.repairSource = repairSource;
+  }
+
+  /** Returns the referenced files that are missing, unreadable or altered. */
+  List<StoredFile> findDamagedFiles(ProjectObjects project) throws InterruptedIOException {
+    List<StoredFile> damaged = new ArrayList<>();
+    for (StoredFile file : listReferencedFiles(project)) {
+      try (InputStream content =
+          new VerifyingInputStream(
+              Files.newInputStream(project.files().getPath(file)),
+              file.getSize(),
+              VerifyingInputStream.newSha256(),
+              file.getSha256(),
+              () -> {})) {
+        resources
+            .meters()
+            .scrubbedBytes()
+            .increment(
+                (double) content.transferTo(budget.throttle(OutputStream.nullOutputStream())));
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // A repack may have replaced the file in the meantime.
+        if (listReferencedFiles(project).contains(file)) {
+          logger.error("Damaged file: {}, sha256={}: {}", project, file.getSha256(), e.toString());
+          resources.meters().corruptions().increment();
+          damaged.add(file);
+        }
+      }
+    }
+    return damaged;
+  }
+
+  /** Repairs all damage, or throws after repairing as much as it can. */
+  void repair(ProjectObjects project) throws IOException {
+    long replacementCount = project.getShard().getReplacementCount();
+    List<StoredFile> unavailable = new ArrayList<>();
+    for (StoredFile file : findDamagedFiles(project)) {
+      if (!copyFile(project, file)) {
+        unavailable.add(file);
+      }
+    }
+    List<PackInfo> packs =
+        project.getSource().tables().getManifest().getPacksList().stream()
+            .filter(pack -> unavailable.contains(PackFiles.toStoredFile(pack)))
+            .toList();
+    if (!packs.isEmpty()) {
+      replacePacks(project, packs, replacementCount);
+    }
+    unavailable.retainAll(listReferencedFiles(project));
+    if (!unavailable.isEmpty()) {
+      throw new IOException(
+          "No node supplied an intact copy of " + unavailable.getFirst().getSha256());
+    }
+  }
+
+  private boolean copyFile(ProjectObjects project, StoredFile file) throws IOException {
+    RepairSource peer = requireRepairSource();
+    try (Spool copy = resources.disk().newFileSpool()) {
+      peer.copyFile(project.getShard().getShardId(), project.getProjectId(), file, copy);
+      if (project.files().receive(file, 0, copy.openRange(0, copy.size()))) {
+        logger.info("Repaired a file: {}, sha256={}", project, file.getSha256());
+        resources.meters().repairs().increment();
+        return true;
+      }
+    } catch (IOException e) {
+      logger.info(
+          "No copy of a damaged file: {}, sha256={}: {}", project, file.getSha256(), e.toString());
+    }
+    return false;
+  }
+
+  /** Each node repacks on its own, so a peer has the same objects but rarely the same pack. */
+  private void replacePacks(ProjectObjects project, List<PackInfo> damaged, long replacementCount)
+      throws IOException {
+    ShardStore shard = project.getShard();
+    ObjectSource source = project.getSource();
+    PackInfo replacement;
+    try (Spool copy = resources.disk().newFileSpool();
+        ObjectReader store = source.newReader()) {
+      requireRepairSource()
+          .copyAllObjects(
+              shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), copy);
+      try (StagedPack pack =
+          PackReceiver.receive(
+              source, store, copy.openRange(0, copy.size()), Long.MAX_VALUE, (_, _, _) -> {})) {
+        replacement = pack.publish();
+      }
+    }
+    boolean replaced =
+        shard.updateManifest(
+            project,
+            replacementCount,
+            mutation -> {
+              mutation.replacePacks(damaged, List.of(replacement));
+              return true;
+            });
+    if (replaced) {
+      logger.info(
+          "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
+      resources.meters().repairs().increment(damaged.size());
+      FileCleanup.deleteReplacedPacks(project, damaged);
+    }
+  }
+
+  private RepairSource requireRepairSource() throws IOException {
+    RepairSource peer = repairSource;
+    if (peer == null) {
+      throw new IOException("This node has no peer to repair from");
+    }
+    return peer;
+  }
+
+  private static Set<StoredFile> listReferencedFiles(ProjectObjects project) {
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      return snapshot.listReferencedFiles(project.getProjectId());
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.legate.storage;
+
+import dev.legate.storage.db.Database;
+import dev.legate.storage.io.Disk;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+
+/** The metrics of a node's storage. */
+record StorageMeters(
+    Timer ingests,
+    Timer incrementalRepacks,
+    Timer fullRepacks,
+    Counter scrubbedBytes,
+    Counter corruptions,
+    Counter repairs,
+    Counter maintenanceFailures) {
+  static StorageMeters register(MeterRegistry registry, Database database, Disk disk) {
+    registry.gauge("legate.storage.disk.free.bytes", disk, value -> (double) value.getFreeBytes());
+    registry.gauge(
+        "legate.storage.database.bytes",
+        database,
+        value -> (double) value.getProperty("rocksdb.total-sst-files-size"));
+    return new StorageMeters(
+        registry.timer("legate.storage.ingest"),
+        registry.timer("legate.storage.repack", "kind", "incremental"),
+        registry.timer("legate.storage.repack", "kind", "full"),
+        registry.counter("legate.storage.scrubbed.bytes"),
+        registry.counter("legate.storage.corruptions"),
+        registry.counter("legate.storage.repairs"),
+        registry.counter("legate.storage.maintenance.failures"));
+  }
+}

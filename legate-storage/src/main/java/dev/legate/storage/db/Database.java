@@ -1,0 +1,342 @@
+package dev.legate.storage.db;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.KeyValueWriter;
+import dev.legate.core.kv.ScanOrder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One RocksDB instance whose memtables, indexes and blocks share one memory budget.
+ *
+ * <p>Writes go to the write-ahead log without a sync. After a power failure RocksDB recovers a
+ * prefix of the batches, and Raft replays the rest. Failures are {@link UncheckedIOException}s.
+ */
+public final class Database implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Database.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final RocksDB rocks;
+  private final WriteOptions writeOptions;
+  private final View latest;
+
+  /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
+  private final StampedLock openLock = new StampedLock();
+
+  private volatile boolean closed;
+
+  public Database(Path directory, long cacheBytes) throws IOException {
+    RocksDB.loadLibrary();
+    var cache = track(new LRUCache(cacheBytes));
+    DBOptions options =
+        track(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            .setWriteBufferManager(track(new WriteBufferManager(cacheBytes / 2, cache)))
+            .setMaxTotalWalSize(cacheBytes / 2)
+            .setMaxBackgroundJobs(4)
+            .setMaxOpenFiles(1024)
+            .setBytesPerSync(1 << 20)
+            .setWalBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(4);
+    List<ColumnFamilyDescriptor> descriptors =
+        List.of(
+            new ColumnFamilyDescriptor(
+                RocksDB.DEFAULT_COLUMN_FAMILY,
+                newFamilyOptions(cache, cacheBytes)
+                    .setCompressionType(CompressionType.LZ4_COMPRESSION)),
+            new ColumnFamilyDescriptor(
+                "objects".getBytes(UTF_8),
+                newFamilyOptions(cache, cacheBytes)
+                    .setCompressionType(CompressionType.NO_COMPRESSION)));
+    try {
+      rocks =
+          track(
+              RocksDB.open(
+                  options, Files.createDirectories(directory).toString(), descriptors, families));
+    } catch (RocksDBException e) {
+      resources.forEach(AbstractNativeReference::close);
+      throw new IOException(
+          "Cannot open the database in %s: %s".formatted(directory, e.getMessage()), e);
+    }
+    families.forEach(resources::push);
+    writeOptions = track(new WriteOptions());
+    latest = new View(track(new ReadOptions()));
+  }
+
+  /** Returns a view in which each read sees the latest write. */
+  public View latest() {
+    return latest;
+  }
+
+  public SnapshotView openSnapshot() {
+    return call(() -> new SnapshotView(rocks.getSnapshot()));
+  }
+
+  public Batch newBatch() {
+    return new Batch();
+  }
+
+  /** Makes every finished write durable. */
+  public void sync() throws IOException {
+    try {
+      run(rocks::syncWal);
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  /** Reads every block and checks its checksum. */
+  public void verifyChecksums() {
+    run(rocks::verifyChecksum);
+  }
+
+  /** Returns the sum of a RocksDB property over the column families. */
+  public long getProperty(String name) {
+    return call(() -> rocks.getAggregatedLongProperty(name));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (Uninterruptibles.tryLockUninterruptibly(openLock.asWriteLock(), CLOSE_TIMEOUT)) {
+      resources.forEach(AbstractNativeReference::close);
+    } else {
+      logger.warn("Leaving the database open: a read is still running after {}", CLOSE_TIMEOUT);
+    }
+  }
+
+  private ColumnFamilyOptions newFamilyOptions(LRUCache cache, long cacheBytes) {
+    return track(new ColumnFamilyOptions())
+        .setWriteBufferSize(cacheBytes / 8)
+        .setMaxWriteBufferNumber(4)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
+                .setFilterPolicy(track(new BloomFilter(10))));
+  }
+
+  private <T extends AbstractNativeReference> T track(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private ColumnFamilyHandle getFamily(Keyspace keyspace) {
+    return switch (keyspace.family()) {
+      case STATE -> families.get(0);
+      case OBJECTS -> families.get(1);
+    };
+  }
+
+  private <T extends @Nullable Object> T call(NativeCall<T> call) {
+    long stamp = closed ? 0 : openLock.tryReadLock();
+    if (stamp == 0) {
+      throw new UncheckedIOException(new IOException("The database is closed"));
+    }
+    try {
+      return call.call();
+    } catch (RocksDBException e) {
+      throw wrapFailure(e);
+    } finally {
+      openLock.unlockRead(stamp);
+    }
+  }
+
+  private void run(NativeAction action) {
+    var _ =
+        call(() -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private static UncheckedIOException wrapFailure(RocksDBException cause) {
+    return new UncheckedIOException(
+        new IOException("Database failure: " + cause.getMessage(), cause));
+  }
+
+  private interface NativeCall<T extends @Nullable Object> {
+    T call() throws RocksDBException;
+  }
+
+  private interface NativeAction {
+    void run() throws RocksDBException;
+  }
+
+  /** Reads keyspaces. */
+  public sealed class View {
+    final ReadOptions options;
+
+    private View(ReadOptions options) {
+      this.options = options;
+    }
+
+    public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
+      return call(() -> rocks.get(getFamily(keyspace), requireOpen(), keyspace.encodeKey(key)));
+    }
+
+    public KeyValueReader newReader(Keyspace keyspace) {
+      return new KeyValueReader() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+          return View.this.get(keyspace, key);
+        }
+
+        @Override
+        public void scan(
+            byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+          if (Arrays.compareUnsigned(startKey, endKey) < 0) {
+            scanRange(
+                keyspace, keyspace.encodeKey(startKey), keyspace.encodeKey(endKey), order, visitor);
+          }
+        }
+      };
+    }
+
+    public void scanAll(Keyspace keyspace, BiPredicate<byte[], byte[]> visitor) {
+      scanRange(
+          keyspace, keyspace.encodeStart(), keyspace.encodeEnd(), ScanOrder.ASCENDING, visitor);
+    }
+
+    private void scanRange(
+        Keyspace keyspace,
+        byte[] start,
+        byte[] end,
+        ScanOrder order,
+        BiPredicate<byte[], byte[]> visitor) {
+      run(() -> {
+        // Native bounds keep the iterator from stepping over deleted keys outside the range.
+        try (var lowerBound = new Slice(start);
+            var upperBound = new Slice(end);
+            ReadOptions bounded =
+                new ReadOptions(requireOpen())
+                    .setIterateLowerBound(lowerBound)
+                    .setIterateUpperBound(upperBound);
+            RocksIterator iterator = rocks.newIterator(getFamily(keyspace), bounded)) {
+          boolean ascending = order == ScanOrder.ASCENDING;
+          Runnable seek = ascending ? iterator::seekToFirst : iterator::seekToLast;
+          Runnable advance = ascending ? iterator::next : iterator::prev;
+          seek.run();
+          while (iterator.isValid()
+              && visitor.test(Keyspace.decodeKey(iterator.key()), iterator.value())) {
+            advance.run();
+          }
+          iterator.status();
+        }
+      });
+    }
+
+    private ReadOptions requireOpen() {
+      checkState(options.isOwningHandle(), "The snapshot is closed");
+      return options;
+    }
+  }
+
+  /** A view of one moment. It must not be closed while another thread reads from it. */
+  public final class SnapshotView extends View implements AutoCloseable {
+    private final Snapshot snapshot;
+
+    private SnapshotView(Snapshot snapshot) {
+      super(new ReadOptions().setSnapshot(snapshot));
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public void close() {
+      boolean open = options.isOwningHandle();
+      options.close();
+      if (open && !closed) {
+        run(() -> rocks.releaseSnapshot(snapshot));
+      }
+    }
+  }
+
+  /** Mutations that take effect atomically. */
+  public final class Batch implements AutoCloseable {
+    private final WriteBatch batch = new WriteBatch();
+
+    private Batch() {}
+
+    public KeyValueWriter newWriter(Keyspace keyspace) {
+      return new KeyValueWriter() {
+        @Override
+        public void put(byte[] key, byte[] value) {
+          run(() -> batch.put(getFamily(keyspace), keyspace.encodeKey(key), value));
+        }
+
+        @Override
+        public void delete(byte[] key) {
+          run(() -> batch.delete(getFamily(keyspace), keyspace.encodeKey(key)));
+        }
+      };
+    }
+
+    public void deleteAll(Keyspace keyspace) {
+      run(() ->
+          batch.deleteRange(getFamily(keyspace), keyspace.encodeStart(), keyspace.encodeEnd()));
+    }
+
+    public long getSizeBytes() {
+      return batch.getDataSize();
+    }
+
+    /** Writes the mutations and empties the batch. */
+    public void write() {
+      run(() -> rocks.write(writeOptions, batch));
+      batch.clear();
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.legate.storage.ingest;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.ingest.PackReceiver.ObjectListener;
+import dev.legate.storage.ingest.StagedObject.EntryRange;
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.io.Spool;
+import dev.legate.storage.pack.DeltaStream;
+import dev.legate.storage.pack.EntryHeader;
+import dev.legate.storage.pack.PackFormat;
+import dev.legate.storage.pack.StoredEntry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.zip.Inflater;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.ObjectStream;
+
+/** Finds the IDs of a pack's deltas, walking down from each base so that each is applied once. */
+final class DeltaResolver {
+  /** Bases beyond this total go to temporary files. */
+  private static final long MAX_HEAP_BYTES = 4L * PackFormat.MAX_IN_MEMORY_BYTES;
+
+  /** A few bytes of delta can describe terabytes, so the work is limited by the pack's size. */
+  private static final long BASE_INFLATED_BYTES_LIMIT = 4L << 30;
+
+  private static final long INFLATED_BYTES_PER_PACK_BYTE = 2000;
+
+  /** A base with deltas that are yet to be applied to it. */
+  private record Base(
+      ObjectId id, int type, Spool content, int depth, Iterator<EntryRange> deltas) {}
+
+  private final StagedPack pack;
+  private final Disk disk;
+  private final Inflater inflater;
+  private final ObjectHasher hasher;
+  private final ObjectListener listener;
+  private final ListMultimap<Long, EntryRange> deltasByBaseOffset = ArrayListMultimap.create(8, 1);
+  private final ListMultimap<ObjectId, EntryRange> deltasByBaseId =
+      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+  private final Deque<Base> bases = new ArrayDeque<>();
+  private long baseBytes;
+
+  DeltaResolver(
+      StagedPack pack, Disk disk, Inflater inflater, ObjectHasher hasher, ObjectListener listener) {
+    this.pack = pack;
+    this.disk = disk;
+    this.inflater = inflater;
+    this.hasher = hasher;
+    this.listener = listener;
+  }
+
+  void addDelta(EntryHeader header, EntryRange range) {
+    if (header.baseId() != null) {
+      deltasByBaseId.put(header.baseId(), range);
+    } else {
+      deltasByBaseOffset.put(range.offset() - header.baseDistance(), range);
+    }
+  }
+
+  void resolveAll(ObjectReader store) throws IOException {
+    try {
+      for (StagedObject whole : List.copyOf(pack.getObjects())) {
+        Iterator<EntryRange> deltas = takeDeltas(whole);
+        if (deltas.hasNext()) {
+          resolveFrom(
+              whole, whole.getType(), whole.getFullSize(), inflate(whole.getOffset()), deltas);
+        }
+      }
+      for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
+        if (deltasByBaseId.containsKey(baseId) && store.has(baseId)) {
+          pack.getStoredBases().add(baseId);
+          try (ObjectStream base = store.open(baseId).openStream()) {
+            resolveFrom(
+                baseId,
+                base.getType(),
+                base.getSize(),
+                base,
+                deltasByBaseId.removeAll(baseId).iterator());
+          }
+        }
+      }
+    } finally {
+      bases.forEach(base -> base.content().close());
+    }
+    if (!deltasByBaseId.isEmpty()) {
+      throw new CorruptDataException(
+          "delta base %s is missing", deltasByBaseId.keySet().iterator().next().name());
+    }
+    if (!deltasByBaseOffset.isEmpty()) {
+      throw new CorruptDataException(
+          "no delta base starts at offset %d", deltasByBaseOffset.keySet().iterator().next());
+    }
+    if (pack.getStoredBases().stream().anyMatch(id -> pack.find(id) != null)) {
+      requireBoundedChains();
+    }
+  }
+
+  private void resolveFrom(
+      ObjectId id, int type, long size, InputStream content, Iterator<EntryRange> deltas)
+      throws IOException {
+    push(new Base(id, type, spool(content, size), 0, deltas));
+    while (!bases.isEmpty()) {
+      Base base = bases.getFirst();
+      if (base.deltas().hasNext()) {
+        Base result = applyDelta(base, base.deltas().next());
+        // Releasing a base before its last result is used keeps a linear chain in constant memory.
+        if (!base.deltas().hasNext()) {
+          pop();
+        }
+        push(result);
+      } else {
+        pop();
+      }
+    }
+  }
+
+  private Base applyDelta(Base base, EntryRange range) throws IOException {
+    requireDepth(base.depth() + 1);
+    var result = new DeltaStream(base.content(), inflate(range.offset()));
+    long size = result.getResultSize();
+    PackReceiver.requireParsableSize(base.type(), size);
+    long limit = BASE_INFLATED_BYTES_LIMIT + INFLATED_BYTES_PER_PACK_BYTE * pack.getData().size();
+    if (size > limit - pack.getInflatedBytes()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "pack expands to more than %d bytes; push the history in several parts".formatted(limit));
+    }
+    Spool content = spool(result, size);
+    try {
+      var object =
+          new StagedObject(identify(base.type(), content), base.type(), size, range, base.id());
+      pack.add(object);
+      return new Base(object, base.type(), content, base.depth() + 1, takeDeltas(object));
+    } catch (IOException | RuntimeException e) {
+      content.close();
+      throw e;
+    }
+  }
+
+  private ObjectId identify(int type, Spool content) throws IOException {
+    hasher.begin(type, content.size());
+    if (content.size() > PackFormat.MAX_IN_MEMORY_BYTES) {
+      content.openRange(0, content.size()).transferTo(hasher);
+      return hasher.finish();
+    }
+    byte[] bytes = content.toByteArray();
+    hasher.write(bytes);
+    ObjectId id = hasher.finish();
+    if (type != OBJ_BLOB) {
+      listener.onObject(id, type, bytes);
+    }
+    return id;
+  }
+
+  /**
+   * A base that was read from the store turned out to be in the pack too. Readers will use the
+   * pack's copy, which joins chains that were checked separately and can close a cycle.
+   */
+  private void requireBoundedChains() throws CorruptDataException {
+    for (StagedObject object : pack.getObjects()) {
+      int depth = 0;
+      for (StagedObject link = object;
+          link != null && link.baseId != null;
+          link = pack.find(link.baseId)) {
+        requireDepth(++depth);
+      }
+    }
+  }
+
+  private static void requireDepth(int depth) throws CorruptDataException {
+    if (depth > PackFormat.MAX_DELTA_DEPTH) {
+      throw new CorruptDataException(
+          "a delta chain is cyclic or longer than %d", PackFormat.MAX_DELTA_DEPTH);
+    }
+  }
+
+  private Iterator<EntryRange> takeDeltas(StagedObject base) {
+    return Iterators.concat(
+        deltasByBaseOffset.removeAll(base.getOffset()).iterator(),
+        deltasByBaseId.removeAll(base).iterator());
+  }
+
+  private InputStream inflate(long offset) throws IOException {
+    return StoredEntry.read(pack, offset).inflate(inflater);
+  }
+
+  private Spool spool(InputStream content, long size) throws IOException {
+    boolean inMemory = size <= PackFormat.MAX_IN_MEMORY_BYTES && baseBytes + size <= MAX_HEAP_BYTES;
+    Spool spool = disk.newSpool(size, inMemory ? (int) size : 0);
+    try {
+      spool.append(content, size);
+      return spool;
+    } catch (IOException | RuntimeException e) {
+      spool.close();
+      throw e;
+    }
+  }
+
+  private void push(Base base) {
+    bases.push(base);
+    baseBytes += base.content().size();
+  }
+
+  private void pop() {
+    Spool content = bases.pop().content();
+    baseBytes -= content.size();
+    content.close();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.legate.storage.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.pack.Gitmodules;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.errors.CorruptObjectException;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.GitmoduleEntry;
+import org.eclipse.jgit.lib.ObjectChecker;
+import org.eclipse.jgit.lib.ObjectChecker.ErrorType;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.util.RawParseUtils;
+
+/**
+ * Refuses objects that are malformed or dangerous to a client that checks them out. It accepts the
+ * harmless oddities of old histories: zero-padded file modes, and odd author lines and dates.
+ */
+final class ObjectValidator {
+  private static final int MAX_GITMODULES_BYTES = 1 << 20;
+
+  /** Names that NTFS resolves to {@code .git} and that JGit's portable check accepts. */
+  private static final Pattern NTFS_DOT_GIT =
+      Pattern.compile("(^|\\\\)(\\.git|git~1)[. ]*($|[:\\\\])", Pattern.CASE_INSENSITIVE);
+
+  private final ObjectChecker checker =
+      new ObjectChecker().setAllowLeadingZeroFileMode(true).setAllowInvalidPersonIdent(true);
+
+  /** Applied to single names only: on a tree it refuses names that differ in letter case. */
+  private final ObjectChecker hfsChecker =
+      new ObjectChecker().setSafeForMacOS(true).setIgnore(ErrorType.BAD_UTF8, true);
+
+  private final Set<ObjectId> gitmodulesIds = new HashSet<>();
+
+  /** Checks a commit, tree or tag, and passes its referents to {@code visitor}. */
+  void validate(ObjectId id, int type, byte[] content, Referents.Visitor visitor) {
+    try {
+      checker.check(id, type, content);
+      if (type == OBJ_TREE) {
+        checkEntryNames(content);
+        collectGitmodules(content);
+      }
+      Referents.visitAll(type, content, visitor);
+    } catch (CorruptObjectException e) {
+      throw refuse(
+          type, id, String.valueOf(e.getMessage()).replace("object " + id.name() + ": ", ""));
+    } catch (IndexOutOfBoundsException _) {
+      throw refuse(type, id, "truncated header");
+    }
+  }
+
+  /** Checks the {@code .gitmodules} files of all validated trees. */
+  void validateGitmodules(ObjectReader reader) throws IOException {
+    for (ObjectId id : gitmodulesIds) {
+      ObjectLoader blob = reader.open(id);
+      Optional<String> danger =
+          blob.getSize() > MAX_GITMODULES_BYTES
+              ? Optional.of("larger than %d bytes".formatted(MAX_GITMODULES_BYTES))
+              : Gitmodules.findDanger(new String(blob.getCachedBytes(), UTF_8));
+      if (danger.isPresent()) {
+        throw refuse(OBJ_BLOB, id, ".gitmodules: " + danger.get());
+      }
+    }
+  }
+
+  private void checkEntryNames(byte[] tree) throws CorruptObjectException {
+    int position = 0;
+    while (position < tree.length) {
+      int start = RawParseUtils.next(tree, position, ' ');
+      int end = start;
+      boolean suspicious = false;
+      for (; tree[end] != 0; end++) {
+        suspicious |= tree[end] < 0 || tree[end] == ':' || tree[end] == '\\' || tree[end] == '~';
+      }
+      if (suspicious) {
+        hfsChecker.checkPathSegment(tree, start, end);
+        String name = new String(tree, start, end - start, UTF_8);
+        if (NTFS_DOT_GIT.matcher(name).find()) {
+          throw new CorruptObjectException("invalid name '%s'".formatted(name));
+        }
+      }
+      position = end + 1 + OBJECT_ID_LENGTH;
+    }
+  }
+
+  private void collectGitmodules(byte[] tree) throws CorruptObjectException {
+    for (GitmoduleEntry entry : checker.getGitsubmodules()) {
+      Referents.visitAll(
+          OBJ_TREE,
+          tree,
+          (id, type, mode) -> {
+            if (type == OBJ_BLOB && AnyObjectId.isEqual(id, entry.getBlobId())) {
+              if ((mode & FileMode.TYPE_MASK) == FileMode.TYPE_SYMLINK) {
+                throw refuse(OBJ_TREE, entry.getTreeId(), ".gitmodules is a symbolic link");
+              }
+              gitmodulesIds.add(id.copy());
+            }
+          });
+    }
+    checker.getGitsubmodules().clear();
+  }
+
+  private static RefusedException refuse(int type, AnyObjectId id, String reason) {
+    // The reason can quote a file name, and ends up in one line of the Git protocol.
+    return new RefusedException(
+        Code.INVALID,
+        "invalid %s %s: %s"
+            .formatted(
+                Constants.typeString(type),
+                id.name(),
+                Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(reason, '?'), 500, "...")));
+  }
+}

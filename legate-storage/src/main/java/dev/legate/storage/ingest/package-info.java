@@ -1,0 +1,2 @@
+/** Parses and checks untrusted packs. */
+package dev.legate.storage.ingest;

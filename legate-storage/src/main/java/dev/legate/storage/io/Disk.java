@@ -1,0 +1,115 @@
+package dev.legate.storage.io;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * A store's directory: temporary files, durable renames and the free-space guard.
+ *
+ * <p>Uploads stop at {@code minimumFreeBytes}. Replication and repacking continue down to half of
+ * that, and the rest is reserved for the Raft log and the database.
+ */
+public final class Disk {
+  /** Large files are synced this often, which bounds the dirty pages that delay the Raft log. */
+  public static final long SYNC_INTERVAL_BYTES = 32 << 20;
+
+  private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
+
+  private final Path root;
+  private final Path temporaryDirectory;
+  private final long minimumFreeBytes;
+  private final FileStore fileSystem;
+  private final Supplier<Long> recentFreeBytes =
+      Suppliers.memoizeWithExpiration(this::getFreeBytes, FREE_SPACE_MAX_AGE);
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+
+  /** Deletes the temporary files of earlier runs, so the caller must own {@code root}. */
+  public Disk(Path root, long minimumFreeBytes) throws IOException {
+    this.root = root;
+    this.minimumFreeBytes = minimumFreeBytes;
+    this.temporaryDirectory = root.resolve("tmp");
+    deleteRecursively(temporaryDirectory);
+    this.fileSystem = Files.getFileStore(Files.createDirectories(temporaryDirectory));
+  }
+
+  public Spool newSpool(long expectedSize, int memoryLimit) {
+    return new Spool(this, expectedSize, memoryLimit);
+  }
+
+  /** Returns a spool for content that is expected to be large. */
+  public Spool newFileSpool() {
+    return new Spool(this, 0, 0);
+  }
+
+  public Path newTemporaryPath() {
+    return temporaryDirectory.resolve(temporaryFileCount.incrementAndGet() + ".tmp");
+  }
+
+  /** Renames a synced file, and syncs the directory entries that lead to {@code target}. */
+  public void publish(Path source, Path target) throws IOException {
+    Files.createDirectories(target.getParent());
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParents(target);
+  }
+
+  /** Syncs the directory entries from the store's root down to {@code path}. */
+  public void syncParents(Path path) throws IOException {
+    for (Path entry = path; entry.startsWith(root); entry = requireNonNull(entry.getParent())) {
+      try (FileChannel directory = FileChannel.open(entry.getParent())) {
+        directory.force(true);
+      }
+    }
+  }
+
+  public long getFreeBytes() {
+    try {
+      return fileSystem.getUsableSpace();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void requireSpaceForUpload() {
+    requireFreeBytes(recentFreeBytes.get(), minimumFreeBytes);
+  }
+
+  public void requireReserve() {
+    requireFreeBytes(getFreeBytes(), minimumFreeBytes / 2);
+  }
+
+  public static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Returns the entries of {@code directory}, or none if it does not exist. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    return Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.of();
+  }
+
+  private static void requireFreeBytes(long freeBytes, long requiredBytes) {
+    if (freeBytes < requiredBytes) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "the server's disk is nearly full (%d MiB free, %d MiB required); contact an administrator"
+              .formatted(freeBytes >> 20, requiredBytes >> 20));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Buffers and files, with no knowledge of Git. */
+package dev.legate.storage.io;

@@ -1,0 +1,69 @@
+package dev.legate.storage.pack;
+
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.PagedFile;
+import dev.legate.storage.io.RandomAccessBytes;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.eclipse.jgit.internal.storage.file.PackBitmapIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The verified indexes of a stored pack. Instances are shared and hold no file descriptor. */
+final class IndexedPack {
+  /** Smaller indexes are copied to the heap, because a process has a limited number of mappings. */
+  private static final int MIN_MAPPED_BYTES = 256 << 10;
+
+  final Path path;
+  final PackFooter footer;
+  final SegmentPackIndex index;
+  final SegmentReverseIndex reverseIndex;
+  private final int heapBytes;
+  private @Nullable PackBitmapIndex bitmaps;
+
+  IndexedPack(Path path, long fileSize) throws IOException {
+    this.path = path;
+    try (var file = new PagedFile(path, fileSize)) {
+      footer = PackFooter.read(file);
+      if (PackFooter.computeCrc(file, footer.packSize(), footer.getBitmapStart())
+          != footer.indexesCrc()) {
+        throw new CorruptDataException("index checksum mismatch in %s", path.getFileName());
+      }
+      int size = footer.indexSize() + footer.reverseIndexSize();
+      MemorySegment indexes =
+          size < MIN_MAPPED_BYTES
+              ? MemorySegment.ofArray(file.readBytes(footer.packSize(), size))
+              : map(path, footer.packSize(), size);
+      index = new SegmentPackIndex(indexes.asSlice(0, footer.indexSize()));
+      reverseIndex = new SegmentReverseIndex(index, indexes.asSlice(footer.indexSize()));
+      heapBytes = (indexes.isMapped() ? MIN_MAPPED_BYTES : size) + 2 * footer.bitmapSize();
+    }
+  }
+
+  int estimateHeapBytes() {
+    return heapBytes;
+  }
+
+  synchronized PackBitmapIndex loadBitmaps(RandomAccessBytes file) throws IOException {
+    if (bitmaps == null) {
+      long start = footer.getBitmapStart();
+      long end = start + footer.bitmapSize();
+      if (PackFooter.computeCrc(file, start, end) != footer.bitmapCrc()) {
+        throw new CorruptDataException("bitmap checksum mismatch in %s", path.getFileName());
+      }
+      bitmaps =
+          PackBitmapIndex.read(
+              new BufferedInputStream(file.openRange(start, end)), index, reverseIndex);
+    }
+    return bitmaps;
+  }
+
+  private static MemorySegment map(Path path, long start, long size) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, start, size, Arena.ofAuto());
+    }
+  }
+}

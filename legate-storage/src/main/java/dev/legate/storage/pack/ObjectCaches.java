@@ -1,0 +1,71 @@
+package dev.legate.storage.pack;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.jspecify.annotations.Nullable;
+
+/** The node-wide caches of the object store. They hold content, never an object's existence. */
+public final class ObjectCaches {
+  private static final int ENTRY_OVERHEAD_BYTES = 160;
+  private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
+
+  private final Cache<Path, IndexedPack> packs;
+  private final Cache<Object, ObjectLoader.SmallObject> contents;
+
+  public ObjectCaches(long capacityBytes) {
+    packs =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .weigher((Path _, IndexedPack pack) -> pack.estimateHeapBytes())
+            .build();
+    contents =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .weigher((Object _, ObjectLoader.SmallObject object) ->
+                (int) object.getSize() + ENTRY_OVERHEAD_BYTES)
+            .build();
+  }
+
+  /** Releases the indexes of a deleted pack. */
+  public void invalidatePack(Path path) {
+    packs.invalidate(path);
+  }
+
+  IndexedPack loadPack(Path path, long fileSize) throws IOException {
+    try {
+      return packs.get(
+          path,
+          _ -> {
+            try {
+              return new IndexedPack(path, fileSize);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  ObjectLoader.@Nullable SmallObject findContent(StoredEntry entry) {
+    return contents.getIfPresent(entry.cacheKey());
+  }
+
+  void putContent(StoredEntry entry, ObjectLoader.SmallObject object) {
+    if (object.getSize() <= MAX_CACHED_OBJECT_BYTES) {
+      contents.put(entry.cacheKey(), object);
+    }
+  }
+
+  void invalidateContents() {
+    contents.invalidateAll();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.legate.storage.pack;
+
+import dev.legate.storage.io.Disk;
+import dev.legate.storage.proto.PackInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.List;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Everything that a reader needs to find a project's objects.
+ *
+ * @param directory holds the project's files
+ * @param corruptionListener is told when stored data is missing or fails a check
+ */
+public record ObjectSource(
+    ObjectTables tables,
+    Path directory,
+    ObjectCaches caches,
+    Disk disk,
+    Runnable corruptionListener) {
+  public ObjectSource withTables(ObjectTables newTables) {
+    return new ObjectSource(newTables, directory, caches, disk, corruptionListener);
+  }
+
+  public Path getPackPath(String sha256) {
+    return directory.resolve(sha256 + ".pack");
+  }
+
+  public TieredObjectReader newReader() {
+    return new TieredObjectReader(this, null);
+  }
+
+  /** Returns a reader that also finds the objects of {@code quarantine}. */
+  public TieredObjectReader newReader(Pack quarantine) {
+    return new TieredObjectReader(this, quarantine);
+  }
+
+  /** Returns a view of the IDs in a stored pack, in the order of their entries. */
+  public List<ObjectId> listIds(PackInfo pack) throws IOException {
+    IndexedPack indexes = loadPack(pack);
+    return new AbstractList<>() {
+      @Override
+      public ObjectId get(int rank) {
+        return indexes.reverseIndex.findObjectByPosition(rank);
+      }
+
+      @Override
+      public int size() {
+        return (int) indexes.index.getObjectCount();
+      }
+
+      @Override
+      public boolean contains(Object value) {
+        return value instanceof AnyObjectId id && indexes.index.hasObject(id);
+      }
+    };
+  }
+
+  IndexedPack loadPack(PackInfo pack) throws IOException {
+    return caches.loadPack(getPackPath(pack.getSha256()), pack.getSize());
+  }
+}

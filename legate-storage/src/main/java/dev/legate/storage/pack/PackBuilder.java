@@ -1,0 +1,95 @@
+package dev.legate.storage.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
+
+import dev.legate.storage.io.Spool;
+import dev.legate.storage.proto.PackInfo;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.eclipse.jgit.internal.storage.file.PackBitmapIndexWriterV1;
+import org.eclipse.jgit.internal.storage.pack.PackWriter;
+import org.eclipse.jgit.lib.NullProgressMonitor;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.storage.pack.PackConfig;
+
+/** Writes stored objects into one new self-contained pack, on one thread with bounded buffers. */
+public final class PackBuilder implements AutoCloseable {
+  private final ObjectSource source;
+  private final TieredObjectReader reader;
+  private final PackConfig config = new PackConfig();
+  private final PackWriter writer;
+  private final RevWalk walk;
+
+  public PackBuilder(ObjectSource source) {
+    this.source = source;
+    config.setThreads(1);
+    config.setIndexVersion(PackFiles.INDEX_VERSION);
+    config.setDeltaBaseAsOffset(true);
+    config.setCutDeltaChains(true);
+    config.setDeltaCompress(false);
+    config.setBuildBitmaps(false);
+    config.setBigFileThreshold(PackFormat.MAX_IN_MEMORY_BYTES);
+    config.setDeltaSearchMemoryLimit(4L * PackFormat.MAX_IN_MEMORY_BYTES);
+    config.setDeltaCacheSize(PackFormat.MAX_IN_MEMORY_BYTES);
+    reader = source.newReader();
+    writer = new PackWriter(config, reader);
+    walk = new RevWalk(reader);
+  }
+
+  /** Makes the pack smaller and adds bitmaps. It must then hold only {@link #addReachable}. */
+  public void optimizeForFetches() {
+    config.setDeltaCompress(true);
+    config.setBuildBitmaps(true);
+    reader.enableDeltaSearch();
+  }
+
+  /** Adds everything that {@code tips} reach. Call it at most once, before any other addition. */
+  public void addReachable(Collection<? extends ObjectId> tips) throws IOException {
+    writer.preparePack(NullProgressMonitor.INSTANCE, new HashSet<>(tips), Set.of());
+  }
+
+  /** Adds one object, unless it is pruned or already added. */
+  public void add(ObjectId id) throws IOException {
+    if (!writer.willInclude(id)) {
+      int type = reader.findType(id);
+      if (type != OBJ_BAD) {
+        writer.addObject(walk.lookupAny(id, type));
+      }
+    }
+  }
+
+  public boolean isEmpty() throws IOException {
+    return writer.getObjectCount() == 0;
+  }
+
+  /** Writes a plain Git pack. */
+  public void writeTo(OutputStream output) throws IOException {
+    writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, output);
+  }
+
+  /** Writes a durable stored pack, through the stream that {@code throttle} returns. */
+  public PackInfo publish(PackInfo.Kind kind, UnaryOperator<OutputStream> throttle)
+      throws IOException {
+    try (Spool file = source.disk().newFileSpool()) {
+      writeTo(throttle.apply(file));
+      var index = new ByteArrayOutputStream();
+      writer.writeIndex(index);
+      var bitmaps = new ByteArrayOutputStream();
+      if (writer.prepareBitmapIndex(NullProgressMonitor.INSTANCE)) {
+        writer.writeBitmapIndex(new PackBitmapIndexWriterV1(bitmaps));
+      }
+      return PackFiles.publish(source, kind, file, index.toByteArray(), bitmaps.toByteArray());
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+}

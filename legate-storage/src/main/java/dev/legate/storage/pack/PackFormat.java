@@ -1,0 +1,48 @@
+package dev.legate.storage.pack;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import org.eclipse.jgit.lib.Constants;
+
+/** Constants and encoders of Git's pack format, version 2. */
+public final class PackFormat {
+  public static final int SIGNATURE = 0x5041434b;
+  public static final int HEADER_BYTES = 12;
+  public static final int TRAILER_BYTES = 20;
+
+  /** The longest delta chain that Git produces. */
+  public static final int MAX_DELTA_DEPTH = 4095;
+
+  /** Larger blobs are streamed, and larger commits, trees and tags are refused. */
+  public static final int MAX_IN_MEMORY_BYTES = 8 << 20;
+
+  private PackFormat() {}
+
+  public static byte[] encodePackHeader(int objectCount) {
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .putInt(SIGNATURE)
+        .putInt(2)
+        .putInt(objectCount)
+        .array();
+  }
+
+  /** Returns the bytes that precede an object's content in the computation of its ID. */
+  public static byte[] encodeHashPrefix(int type, long size) {
+    return (Constants.typeString(type) + ' ' + size + '\0').getBytes(US_ASCII);
+  }
+
+  /** Compresses for speed, because a push or a shard is waiting. */
+  public static void deflate(InputStream content, OutputStream output) throws IOException {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      var deflating = new DeflaterOutputStream(output, deflater, 8 << 10);
+      content.transferTo(deflating);
+      deflating.finish();
+    }
+  }
+}

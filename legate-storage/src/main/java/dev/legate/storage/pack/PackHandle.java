@@ -1,0 +1,119 @@
+package dev.legate.storage.pack;
+
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.PagedFile;
+import dev.legate.storage.io.RandomAccessBytes;
+import dev.legate.storage.proto.PackInfo;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
+import org.eclipse.jgit.internal.storage.file.PackBitmapIndex;
+import org.eclipse.jgit.internal.storage.pack.CachedPack;
+import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
+import org.eclipse.jgit.internal.storage.pack.PackOutputStream;
+import org.eclipse.jgit.internal.storage.pack.StoredObjectRepresentation;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** One reader's access to a stored pack. Once open, it outlives the deletion of the file. */
+final class PackHandle extends CachedPack implements Pack, Closeable {
+  final PackInfo info;
+  final IndexedPack indexes;
+  private @Nullable PagedFile file;
+
+  PackHandle(PackInfo info, IndexedPack indexes) {
+    this.info = info;
+    this.indexes = indexes;
+  }
+
+  @Override
+  public long findOffset(AnyObjectId id) {
+    return indexes.index.findOffset(id);
+  }
+
+  @Override
+  public RandomAccessBytes getData() throws IOException {
+    if (file == null) {
+      file = new PagedFile(indexes.path, info.getSize());
+    }
+    return file;
+  }
+
+  @Override
+  public Object getCacheKey() {
+    return info.getSha256();
+  }
+
+  @Override
+  public long getObjectCount() {
+    return indexes.index.getObjectCount();
+  }
+
+  @Override
+  public boolean hasObject(ObjectToPack object, StoredObjectRepresentation representation) {
+    return findOffset(object) >= 0;
+  }
+
+  PackBitmapIndex loadBitmaps() throws IOException {
+    return indexes.loadBitmaps(getData());
+  }
+
+  ObjectId getIdAt(long offset) throws CorruptDataException {
+    ObjectId id = indexes.reverseIndex.findObject(offset);
+    if (id == null) {
+      throw new CorruptDataException("no entry at offset=%d in pack %s", offset, info.getSha256());
+    }
+    return id;
+  }
+
+  /** Copies the compressed data of one entry. */
+  void copyEntryData(StoredEntry entry, PackOutputStream output) throws IOException {
+    int rank = indexes.reverseIndex.findPosition(entry.offset());
+    long end = indexes.reverseIndex.getEndOffset(rank, indexes.footer.getEntriesEnd());
+    var crc = new CRC32();
+    crc.update(getData().readBytes(entry.offset(), (int) (entry.dataOffset() - entry.offset())));
+    copyVerified(
+        entry.dataOffset(),
+        end,
+        crc,
+        (int) indexes.index.getCrc32(indexes.reverseIndex.getIndexPosition(rank)),
+        output);
+  }
+
+  void copyAllEntries(PackOutputStream output) throws IOException {
+    copyVerified(
+        PackFormat.HEADER_BYTES,
+        indexes.footer.getEntriesEnd(),
+        new CRC32C(),
+        indexes.footer.entriesCrc(),
+        output);
+  }
+
+  /** A mismatch aborts the output before its trailer, so no client accepts what was copied. */
+  private void copyVerified(
+      long start, long end, Checksum checksum, int expectedChecksum, PackOutputStream output)
+      throws IOException {
+    byte[] buffer = output.getCopyBuffer();
+    for (long position = start; position < end; position += buffer.length) {
+      int count = (int) Math.min(buffer.length, end - position);
+      getData().readFully(position, buffer, 0, count);
+      checksum.update(buffer, 0, count);
+      output.write(buffer, 0, count);
+    }
+    if ((int) checksum.getValue() != expectedChecksum) {
+      throw new CorruptDataException(
+          "checksum mismatch at offset=%d in pack %s", start, info.getSha256());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

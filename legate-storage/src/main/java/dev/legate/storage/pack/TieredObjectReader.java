@@ -1,0 +1,291 @@
+package dev.legate.storage.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
+
+import com.google.common.io.Closer;
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.VerifyingInputStream;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.zip.ZipException;
+import org.eclipse.jgit.errors.IncorrectObjectTypeException;
+import org.eclipse.jgit.errors.LargeObjectException;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.internal.storage.file.BitmapIndexImpl;
+import org.eclipse.jgit.internal.storage.pack.CachedPack;
+import org.eclipse.jgit.internal.storage.pack.ObjectReuseAsIs;
+import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
+import org.eclipse.jgit.internal.storage.pack.PackOutputStream;
+import org.eclipse.jgit.internal.storage.pack.PackWriter;
+import org.eclipse.jgit.lib.AbbreviatedObjectId;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.BitmapIndex;
+import org.eclipse.jgit.lib.BitmapIndex.BitmapBuilder;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.ObjectStream;
+import org.eclipse.jgit.lib.ProgressMonitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a project's packs and hot tier, and lets JGit's pack writer copy their compressed entries.
+ * Decoded objects are checked against their IDs, and copied entries against their checksums.
+ */
+public final class TieredObjectReader extends ObjectReader implements ObjectReuseAsIs {
+  private final ObjectSource source;
+  private final @Nullable Pack quarantine;
+  private final ObjectLocator locator;
+  private final ObjectDecoder decoder;
+  private final MessageDigest sha1 = Constants.newMessageDigest();
+  private @Nullable PackHandle bitmapPack;
+  private boolean searchesDeltas;
+
+  TieredObjectReader(ObjectSource source, @Nullable Pack quarantine) {
+    this.source = source;
+    this.quarantine = quarantine;
+    this.locator = new ObjectLocator(source, quarantine);
+    this.decoder = new ObjectDecoder(source, locator);
+  }
+
+  @Override
+  public TieredObjectReader newReader() {
+    return new TieredObjectReader(source, quarantine);
+  }
+
+  @Override
+  public boolean has(AnyObjectId id) throws IOException {
+    return detectCorruption(() -> locator.has(id));
+  }
+
+  @Override
+  public Collection<ObjectId> resolve(AbbreviatedObjectId prefix) throws IOException {
+    return prefix.isComplete()
+        ? List.of(prefix.toObjectId())
+        : detectCorruption(() -> locator.resolve(prefix));
+  }
+
+  @Override
+  public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
+    ObjectLoader loader = detectCorruption(() -> load(id, locate(id, typeHint)));
+    if (typeHint != OBJ_ANY && typeHint != loader.getType()) {
+      throw new IncorrectObjectTypeException(id.copy(), typeHint);
+    }
+    return loader;
+  }
+
+  @Override
+  public long getObjectSize(AnyObjectId id, int typeHint) throws IOException {
+    return detectCorruption(() -> decoder.readSize(locate(id, typeHint)));
+  }
+
+  /** Returns the object's type without inflating it, or {@code OBJ_BAD} if it is missing. */
+  public int findType(AnyObjectId id) throws IOException {
+    return detectCorruption(() -> {
+      StoredEntry entry = locator.find(id);
+      return entry == null ? OBJ_BAD : decoder.readType(entry);
+    });
+  }
+
+  @Override
+  public Set<ObjectId> getShallowCommits() {
+    return Set.of();
+  }
+
+  @Override
+  public @Nullable BitmapIndex getBitmapIndex() throws IOException {
+    return detectCorruption(
+            () -> {
+              PackHandle pack = locator.openBitmapPack();
+              bitmapPack = pack;
+              return pack == null
+                  ? Optional.<BitmapIndex>empty()
+                  : Optional.of(new BitmapIndexImpl(pack.loadBitmaps()));
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public Collection<CachedPack> getCachedPacksAndUpdate(BitmapBuilder needed) throws IOException {
+    PackHandle pack = bitmapPack;
+    return pack != null && needed.removeAllOrNone(pack.loadBitmaps()) ? List.of(pack) : List.of();
+  }
+
+  @Override
+  public void copyPackAsIs(PackOutputStream output, CachedPack pack) throws IOException {
+    try {
+      ((PackHandle) pack).copyAllEntries(output);
+    } catch (CorruptDataException e) {
+      throw reportCorruption(e);
+    }
+  }
+
+  @Override
+  public ObjectToPack newObjectToPack(AnyObjectId id, int type) {
+    return new ReusableObject(id, type);
+  }
+
+  @Override
+  public void selectObjectRepresentation(
+      PackWriter writer, ProgressMonitor monitor, Iterable<ObjectToPack> objects)
+      throws IOException {
+    for (ObjectToPack object : objects) {
+      writer.select(
+          object,
+          detectCorruption(() ->
+              new ReusableObject.Representation(locate(object, object.getType()), searchesDeltas)));
+      monitor.update(1);
+    }
+  }
+
+  @Override
+  public void writeObjects(PackOutputStream output, List<ObjectToPack> objects) throws IOException {
+    for (ObjectToPack object : objects) {
+      output.writeObject(object);
+    }
+  }
+
+  @Override
+  public void copyObjectAsIs(PackOutputStream output, ObjectToPack object, boolean validate)
+      throws IOException {
+    try {
+      if (!((ReusableObject) object).copyTo(output, locator)) {
+        // A repack has changed the entry, and a whole object is valid in any position.
+        ObjectLoader loader = open(object);
+        EntryHeader.writeWhole(loader.getType(), loader.getSize(), output);
+        try (InputStream content = loader.openStream()) {
+          PackFormat.deflate(content, output);
+        }
+      }
+    } catch (CorruptDataException e) {
+      throw reportCorruption(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    decoder.close();
+    try {
+      locator.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes a pack writer look for deltas between objects that arrived in different pushes. */
+  void enableDeltaSearch() {
+    searchesDeltas = true;
+  }
+
+  private StoredEntry locate(AnyObjectId id, int typeHint) throws IOException {
+    StoredEntry entry = locator.find(id);
+    if (entry == null) {
+      throw new MissingObjectException(
+          id.copy(), typeHint == OBJ_ANY ? "object" : Constants.typeString(typeHint));
+    }
+    return entry;
+  }
+
+  private ObjectLoader load(AnyObjectId id, StoredEntry entry) throws IOException {
+    ObjectLoader object = decoder.decodeInMemory(entry);
+    if (object == null) {
+      var streamed =
+          new StreamedObject(id.copy(), decoder.readType(entry), decoder.readSize(entry));
+      return streamed.getSize() > PackFormat.MAX_IN_MEMORY_BYTES
+          ? streamed
+          : new ObjectLoader.SmallObject(
+              streamed.getType(), streamed.getCachedBytes(PackFormat.MAX_IN_MEMORY_BYTES));
+    }
+    sha1.update(PackFormat.encodeHashPrefix(object.getType(), object.getSize()));
+    if (id.compareTo(sha1.digest(object.getCachedBytes()), 0) != 0) {
+      throw new CorruptDataException("content of object %s does not match its ID", id.name());
+    }
+    return object;
+  }
+
+  private <T> T detectCorruption(Read<T> read) throws IOException {
+    try {
+      return read.run();
+    } catch (CorruptDataException | ZipException | EOFException | NoSuchFileException e) {
+      throw reportCorruption(e);
+    }
+  }
+
+  private IOException reportCorruption(IOException cause) {
+    source.caches().invalidateContents();
+    source.corruptionListener().run();
+    return new IOException(
+        "this node's copy of the project is damaged and is being repaired; try again", cause);
+  }
+
+  private interface Read<T> {
+    T run() throws IOException;
+  }
+
+  /** An object that is too large for the heap. Each stream has its own reader. */
+  private final class StreamedObject extends ObjectLoader {
+    private final ObjectId id;
+    private final int type;
+    private final long size;
+
+    StreamedObject(ObjectId id, int type, long size) {
+      this.id = id;
+      this.type = type;
+      this.size = size;
+    }
+
+    @Override
+    public int getType() {
+      return type;
+    }
+
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public boolean isLarge() {
+      return true;
+    }
+
+    @Override
+    public byte[] getCachedBytes() {
+      throw new LargeObjectException(id);
+    }
+
+    @Override
+    public ObjectStream openStream() throws IOException {
+      TieredObjectReader reader = newReader();
+      Closer resources = Closer.create();
+      resources.register(reader::close);
+      try {
+        InputStream content =
+            detectCorruption(() -> reader.decoder.openStream(reader.locate(id, type), resources));
+        reader.sha1.update(PackFormat.encodeHashPrefix(type, size));
+        var verified =
+            new VerifyingInputStream(
+                content, size, reader.sha1, id.name(), source.corruptionListener());
+        return new ObjectStream.Filter(type, size, new BufferedInputStream(verified)) {
+          @Override
+          public void close() throws IOException {
+            resources.close();
+          }
+        };
+      } catch (IOException | RuntimeException e) {
+        resources.close();
+        throw e;
+      }
+    }
+  }
+}
