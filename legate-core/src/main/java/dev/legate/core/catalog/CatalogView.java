@@ -208,6 +208,10 @@ public final class CatalogView {
     return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, Key.EMPTY);
   }
 
+  public Stream<Project> streamInternalProjects(String ownerLogin) {
+    return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, createNameKey(ownerLogin));
+  }
+
   /** Returns the projects that are being archived or deleted. */
   public List<Project> listClosingProjects() {
     return tables.list(CatalogTables.CLOSING_PROJECTS, Key.EMPTY);

@@ -26,13 +26,26 @@ final class ProjectHandler {
   }
 
   void createProject(Project project) {
+    long id = transaction.allocateId();
     putProject(
         project.toBuilder()
-            .setId(transaction.allocateId())
+            .setId(id)
             .setDefaultBranch(
                 project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
             .setLifecycle(Lifecycle.ACTIVE)
             .setCreatedAtMillis(transaction.timeMillis()));
+    long creatorId = transaction.context().actor().getUserId();
+    if (catalog
+        .findMembership(creatorId, project.getOwnerId(), 0)
+        .filter(member -> !member.getAdmin())
+        .isPresent()) {
+      putGrant(
+          Grant.newBuilder()
+              .setProjectId(id)
+              .setGranteeId(creatorId)
+              .setRole(Grant.Role.ADMIN)
+              .build());
+    }
   }
 
   void updateProject(UpdateProject update) {

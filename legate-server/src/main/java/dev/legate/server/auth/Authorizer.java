@@ -1,0 +1,57 @@
+package dev.legate.server.auth;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Decides who may use a project. Only a denial can cost a round trip. */
+public final class Authorizer {
+  private final Catalog catalog;
+
+  public Authorizer(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /**
+   * Resolves {@code owner/name} for a principal that needs the permission {@code required}.
+   *
+   * @throws RefusedException {@code NOT_FOUND} if the project does not exist or the principal
+   *     cannot read it, with no difference between the two; otherwise {@code FORBIDDEN}
+   */
+  public ProjectAccess authorize(
+      Principal principal, String owner, String name, Permission required) {
+    Function<CatalogView, Optional<ProjectAccess>> query =
+        view ->
+            view.findProject(owner, name).flatMap(project -> findAccess(view, principal, project));
+    ProjectAccess access =
+        catalog
+            .findInInstallation(view -> query.apply(view).filter(found -> found.has(required)))
+            .or(() -> query.apply(catalog.view()))
+            .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "Repository not found"));
+    access.require(required);
+    return access;
+  }
+
+  /** Returns the access of a principal that can read the project, from this node's copy. */
+  public Optional<ProjectAccess> findAccess(Principal principal, long projectId) {
+    CatalogView view = catalog.view();
+    return view.findProject(projectId).flatMap(project -> findAccess(view, principal, project));
+  }
+
+  /** Returns the permission of a user who is not the caller, such as a reviewer. */
+  public Permission getPermission(Account user, Project project) {
+    return new ProjectPermissions(catalog.view()).getPermission(user, project);
+  }
+
+  private static Optional<ProjectAccess> findAccess(
+      CatalogView view, Principal principal, Project project) {
+    Permission permission = new ProjectPermissions(view).getPermission(principal, project);
+    return permission == Permission.NONE
+        ? Optional.empty()
+        : Optional.of(new ProjectAccess(project, principal, permission));
+  }
+}

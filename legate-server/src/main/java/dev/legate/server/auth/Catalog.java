@@ -1,0 +1,165 @@
+package dev.legate.server.auth;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.LocalView;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's access to the catalog, and to the site-local data that is stored with it. */
+public final class Catalog {
+  private static final Logger logger = LoggerFactory.getLogger(Catalog.class);
+
+  private static final SiteMethod<Empty, Empty> SYNC_WITH_PRIMARY =
+      new SiteMethod<>("catalog.sync", Empty.parser(), Empty.parser());
+  private static final RpcMethod<Empty, Empty> SYNC_NODE =
+      RpcMethod.unary("Catalog/SyncNode", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+
+  private static final Duration PRIMARY_SYNC_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration NODE_SYNC_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_CONCURRENT_PRIMARY_SYNCS = 64;
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final Semaphore primarySyncPermits = new Semaphore(MAX_CONCURRENT_PRIMARY_SYNCS);
+
+  public Catalog(SiteCluster cluster, Federation federation) {
+    this.cluster = cluster;
+    this.federation = federation;
+    UnaryOperator<Empty> sync =
+        request -> {
+          cluster.syncCatalog();
+          return request;
+        };
+    federation.register(SYNC_WITH_PRIMARY, (_, _, request) -> sync.apply(request));
+    cluster.rpcServer().register(SYNC_NODE, (_, request) -> sync.apply(request));
+  }
+
+  /** Returns this node's copy, which costs no round trip and is stale for a bounded time. */
+  public CatalogView view() {
+    return new CatalogView(cluster.catalog());
+  }
+
+  /** Returns the catalog with every write that this site has acknowledged. */
+  public CatalogView syncView() {
+    return new CatalogView(cluster.syncCatalog());
+  }
+
+  /** Runs {@code query} on this node's copy and, if that finds nothing, on the site's. */
+  public <T> Optional<T> findInSite(Function<CatalogView, Optional<T>> query) {
+    return query.apply(view()).or(() -> query.apply(syncView()));
+  }
+
+  /** Like {@link #findInSite}, but a connected replica finally catches up with the primary. */
+  public <T> Optional<T> findInInstallation(Function<CatalogView, Optional<T>> query) {
+    return findInSite(query)
+        .or(() -> syncWithPrimary() ? query.apply(syncView()) : Optional.empty());
+  }
+
+  /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */
+  @CanIgnoreReturnValue
+  public long execute(Actor actor, CatalogCommand.Builder command, String requestId) {
+    CommandResult result =
+        federation.execute(
+            Command.newBuilder()
+                .setProjectId(CATALOG_ID)
+                .setActor(actor)
+                .setRequestId(requestId)
+                .setCatalog(command)
+                .build());
+    long createdId = requireAccepted(result).getCatalog().getId();
+    // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
+    if (createdId == 0) {
+      syncAllNodes();
+    }
+    return createdId;
+  }
+
+  /** Returns the site-local data in this node's copy. */
+  public LocalView local() {
+    return cluster.catalog().local();
+  }
+
+  public LocalView syncLocal() {
+    return cluster.syncCatalog().local();
+  }
+
+  /** Writes site-local data, which needs no other site. */
+  public void writeLocal(List<LocalMutation> mutations) {
+    requireAccepted(
+        cluster.submit(
+            Command.newBuilder()
+                .setProjectId(CATALOG_ID)
+                .setLocalWrite(LocalWrite.newBuilder().addAllMutations(mutations))
+                .build()));
+  }
+
+  /** Brings the site's responsive nodes up to date. The staleness bound covers the others. */
+  public void syncAllNodes() {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.listNodes().forEach(node -> executor.execute(() -> syncNode(node.name())));
+    }
+  }
+
+  private void syncNode(String nodeName) {
+    try {
+      cluster
+          .getChannel(nodeName, "catalog")
+          .call(SYNC_NODE, Empty.getDefaultInstance(), NODE_SYNC_TIMEOUT);
+    } catch (RpcException | RefusedException e) {
+      logger.debug("Catalog synchronization failed: node={}", nodeName, e);
+    }
+  }
+
+  /** Returns whether the site's copy may have advanced. */
+  private boolean syncWithPrimary() {
+    if (federation.isPrimary()
+        || !federation.isConnected(federation.primary())
+        || !primarySyncPermits.tryAcquire()) {
+      return false;
+    }
+    try {
+      // A cut takes seconds to detect, and a denial must not wait that long.
+      return Thread.ofVirtual().start(this::callPrimary).join(PRIMARY_SYNC_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private void callPrimary() {
+    try {
+      federation.call(
+          federation.primary(), CATALOG_ID, SYNC_WITH_PRIMARY, Empty.getDefaultInstance());
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("Catalog synchronization with the primary failed", e);
+    } finally {
+      primarySyncPermits.release();
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.legate.server.auth;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.auth.proto.StoredSession;
+import java.io.UncheckedIOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Web sessions and one-time sign-in links. Both are replicated inside the site only, so they
+ * survive a restart and need no other site.
+ *
+ * <p>A secret starts with its expiry time, and so does its key. Expired entries therefore sort
+ * first, and each new entry removes some of them.
+ */
+public final class SessionService {
+  public static final Duration SESSION_LIFETIME = Duration.ofDays(14);
+  public static final Duration LINK_LIFETIME = Duration.ofMinutes(5);
+
+  private static final String SESSION_PREFIX = "session/";
+  private static final String LINK_PREFIX = "sign-in-link/";
+  private static final int EXPIRY_DIGITS = 12;
+  private static final Pattern SECRET = Pattern.compile("[0-9a-f]{60}");
+  private static final int MAX_REMOVALS_PER_WRITE = 16;
+
+  private final Catalog catalog;
+  private final Authenticator authenticator;
+  private final Clock clock;
+
+  public SessionService(Catalog catalog, Authenticator authenticator, Clock clock) {
+    this.catalog = catalog;
+    this.authenticator = authenticator;
+    this.clock = clock;
+  }
+
+  /**
+   * Returns the cookie value of a new session that has the scopes of the principal's credential.
+   */
+  public String createSession(Principal principal) {
+    return storeSecret(SESSION_PREFIX, principal, SESSION_LIFETIME);
+  }
+
+  public Optional<String> signInWithToken(String token, String clientAddress) {
+    return authenticator.authenticateToken(token, clientAddress).map(this::createSession);
+  }
+
+  /** Returns a URL below {@code baseUrl} that opens one session for {@code principal}. */
+  public String createSignInLink(Principal principal, String baseUrl) {
+    return baseUrl + "/login/link?code=" + storeSecret(LINK_PREFIX, principal, LINK_LIFETIME);
+  }
+
+  /** Consumes a link and returns the cookie value of a new session. */
+  public Optional<String> redeemSignInLink(String code) {
+    return findStored(LINK_PREFIX, code)
+        .filter(link -> consumeLink(code, link))
+        .flatMap(this::resolvePrincipal)
+        .map(this::createSession);
+  }
+
+  public Optional<Principal> authenticate(String cookie) {
+    return findStored(SESSION_PREFIX, cookie).flatMap(this::resolvePrincipal);
+  }
+
+  /** Returns a value that only the holder of {@code cookie} can compute. */
+  public String getCsrfToken(String cookie) {
+    return Secrets.hashSecret("csrf:" + cookie);
+  }
+
+  public void signOut(String cookie) {
+    if (findStored(SESSION_PREFIX, cookie).isPresent()) {
+      catalog.writeLocal(
+          List.of(LocalMutation.newBuilder().setKey(formatKey(SESSION_PREFIX, cookie)).build()));
+      catalog.syncAllNodes();
+    }
+  }
+
+  private Optional<Principal> resolvePrincipal(StoredSession session) {
+    // A removed SSH key can be added again by another user.
+    return authenticator
+        .authenticateCredential(session.getCredential())
+        .filter(principal -> principal.id() == session.getUserId());
+  }
+
+  private boolean consumeLink(String code, StoredSession link) {
+    try {
+      catalog.writeLocal(
+          List.of(
+              LocalMutation.newBuilder()
+                  .setKey(formatKey(LINK_PREFIX, code))
+                  .setExpectedValue(link.toByteString())
+                  .build()));
+      return true;
+    } catch (RefusedException e) {
+      if (e.getCode() == Code.CONFLICT) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private String storeSecret(String prefix, Principal principal, Duration lifetime) {
+    long expiresAtMillis = clock.millis() + lifetime.toMillis();
+    String secret = formatExpiry(expiresAtMillis) + Secrets.generateSecret();
+    StoredSession session =
+        StoredSession.newBuilder()
+            .setCredential(principal.credential())
+            .setUserId(principal.id())
+            .setExpiresAtMillis(expiresAtMillis)
+            .build();
+    List<LocalMutation> mutations = listExpiredRemovals(prefix);
+    mutations.add(
+        LocalMutation.newBuilder()
+            .setKey(formatKey(prefix, secret))
+            .setValue(session.toByteString())
+            .build());
+    catalog.writeLocal(mutations);
+    return secret;
+  }
+
+  private List<LocalMutation> listExpiredRemovals(String prefix) {
+    String firstLiveKey = prefix + formatExpiry(clock.millis());
+    List<LocalMutation> removals = new ArrayList<>();
+    catalog
+        .local()
+        .scan(
+            prefix,
+            ScanOrder.ASCENDING,
+            (key, _) ->
+                key.compareTo(firstLiveKey) < 0
+                    && removals.add(LocalMutation.newBuilder().setKey(key).build())
+                    && removals.size() < MAX_REMOVALS_PER_WRITE);
+    return removals;
+  }
+
+  private Optional<StoredSession> findStored(String prefix, String secret) {
+    if (!SECRET.matcher(secret).matches()) {
+      return Optional.empty();
+    }
+    String key = formatKey(prefix, secret);
+    return catalog
+        .local()
+        .find(key)
+        .or(() -> catalog.syncLocal().find(key))
+        .map(SessionService::parseSession)
+        .filter(session -> session.getExpiresAtMillis() > clock.millis());
+  }
+
+  private static StoredSession parseSession(ByteString value) {
+    try {
+      return StoredSession.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Corrupt session", e);
+    }
+  }
+
+  private static String formatKey(String prefix, String secret) {
+    return prefix + secret.substring(0, EXPIRY_DIGITS) + Secrets.hashSecret(secret);
+  }
+
+  private static String formatExpiry(long epochMillis) {
+    return HexFormat.of().toHexDigits(epochMillis, EXPIRY_DIGITS);
+  }
+}

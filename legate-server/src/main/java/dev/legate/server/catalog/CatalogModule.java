@@ -1,0 +1,86 @@
+package dev.legate.server.catalog;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Authenticator;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.auth.SessionService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
+
+/** Wires authentication, authorization and the catalog's services. */
+public final class CatalogModule implements AutoCloseable {
+  private final Catalog catalog;
+  private final LocalSuspensions suspensions;
+  private final Authenticator authenticator;
+  private final Authorizer authorizer;
+  private final SessionService sessions;
+  private final UserService users;
+  private final OrganizationService organizations;
+  private final ProjectService projects;
+  private final ProtectionService protection;
+  private final CatalogMaintenance maintenance;
+
+  public CatalogModule(
+      CatalogConfig config,
+      SiteCluster cluster,
+      Federation federation,
+      MeterRegistry meters,
+      Clock clock) {
+    catalog = new Catalog(cluster, federation);
+    suspensions = new LocalSuspensions(catalog);
+    authenticator = new Authenticator(catalog, suspensions, meters, clock);
+    authorizer = new Authorizer(catalog);
+    sessions = new SessionService(catalog, authenticator, clock);
+    users = new UserService(catalog, clock);
+    organizations = new OrganizationService(catalog);
+    ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
+    projects = new ProjectService(catalog, federation, closer);
+    protection = new ProtectionService(cluster, federation);
+    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config);
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Authenticator authenticator() {
+    return authenticator;
+  }
+
+  public Authorizer authorizer() {
+    return authorizer;
+  }
+
+  public SessionService sessions() {
+    return sessions;
+  }
+
+  public UserService users() {
+    return users;
+  }
+
+  public OrganizationService organizations() {
+    return organizations;
+  }
+
+  public ProjectService projects() {
+    return projects;
+  }
+
+  public ProtectionService protection() {
+    return protection;
+  }
+
+  /** Starts the background work. Call it after the federation has started. */
+  public void start() {
+    maintenance.start();
+  }
+
+  @Override
+  public void close() {
+    maintenance.close();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.legate.server.catalog;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.UpdateProject;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import dev.legate.server.auth.Catalog;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes archiving and deletion. Each replica confirms the close request in its stream, behind
+ * all its writes, so a project is closed only when every acknowledged write has reached the
+ * primary.
+ */
+final class ProjectCloser {
+  private static final Logger logger = LoggerFactory.getLogger(ProjectCloser.class);
+
+  private static final SiteMethod<Empty, BoolValue> ADVANCE_CLOSING =
+      new SiteMethod<>("catalog.advanceClosing", Empty.parser(), BoolValue.parser());
+  private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final Catalog catalog;
+  private final SiteCluster cluster;
+  private final Federation federation;
+
+  ProjectCloser(Catalog catalog, SiteCluster cluster, Federation federation) {
+    this.catalog = catalog;
+    this.cluster = cluster;
+    this.federation = federation;
+    federation.register(
+        ADVANCE_CLOSING, (_, projectId, _) -> BoolValue.of(advanceClosing(projectId)));
+  }
+
+  /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
+  Project awaitClosed(Project project) {
+    long deadlineNanos = System.nanoTime() + AWAIT_TIMEOUT.toNanos();
+    while (!requestAdvance(project)
+        && federation.sites().stream().allMatch(federation::isConnected)
+        && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return catalog.syncView().requireProject(project.getId());
+  }
+
+  /** Continues the closings that a cut or a crash has interrupted. */
+  void resumeClosings() {
+    catalog.view().listClosingProjects().forEach(this::requestAdvance);
+  }
+
+  @CanIgnoreReturnValue
+  private boolean requestAdvance(Project project) {
+    try {
+      return federation
+          .call(federation.primary(), project.getId(), ADVANCE_CLOSING, Empty.getDefaultInstance())
+          .getValue();
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.warn("Closing is delayed: projectId={}, cause={}", project.getId(), e.getMessage());
+      return false;
+    }
+  }
+
+  /**
+   * Runs at the primary, on a node that holds the project. Returns whether nothing is left to do.
+   */
+  private boolean advanceClosing(long projectId) {
+    Project project = catalog.syncView().requireProject(projectId);
+    boolean deleting = project.getLifecycle() == Project.Lifecycle.DELETING;
+    if (!deleting && project.getLifecycle() != Project.Lifecycle.ARCHIVING) {
+      return true;
+    }
+    // With this ID, a delayed concurrent call cannot close a project that was reopened meanwhile.
+    String requestId = "close-%d-%d".formatted(projectId, project.getUpdatedAtMillis());
+    requireAccepted(
+        federation.execute(
+            Command.newBuilder()
+                .setProjectId(projectId)
+                .setRequestId(requestId)
+                .setSetClosed(true)
+                .build()));
+    try (ProjectHandle handle = cluster.read(projectId)) {
+      if (!handle.view().isClosedEverywhere()) {
+        return false;
+      }
+    }
+    UpdateProject.Builder update =
+        UpdateProject.newBuilder()
+            .setId(projectId)
+            .setLifecycle(deleting ? Project.Lifecycle.DELETED : Project.Lifecycle.ARCHIVED);
+    catalog.execute(
+        Actor.getDefaultInstance(),
+        CatalogCommand.newBuilder().setUpdateProject(update),
+        requestId);
+    return true;
+  }
+}

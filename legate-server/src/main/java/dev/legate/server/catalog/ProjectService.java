@@ -1,0 +1,217 @@
+package dev.legate.server.catalog;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Team;
+import dev.legate.core.proto.UpdateProject;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.ProjectPermissions;
+import dev.legate.server.auth.TokenScope;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Repository;
+
+/** Projects, their settings and their grants. */
+public final class ProjectService {
+  private final Catalog catalog;
+  private final Federation federation;
+  private final ProjectCloser closer;
+
+  /** A direct grant. {@code name} is a user's login or a team's slug. */
+  public record Member(long id, String name, boolean team, Permission permission) {}
+
+  ProjectService(Catalog catalog, Federation federation, ProjectCloser closer) {
+    this.catalog = catalog;
+    this.federation = federation;
+    this.closer = closer;
+  }
+
+  /** Creates a project from the owner login, name, description, visibility and default branch. */
+  public ProjectAccess createProject(Principal caller, Project settings, String requestId) {
+    Account owner = requireCreationRight(caller, settings.getOwnerLogin());
+    if (!settings.getDefaultBranch().isEmpty()) {
+      checkBranchName(settings.getDefaultBranch());
+    }
+    long id =
+        catalog.execute(
+            caller.toActor(),
+            CatalogCommand.newBuilder()
+                .setCreateProject(settings.toBuilder().setOwnerId(owner.getId())),
+            requestId);
+    try {
+      federation.initializeProject(id);
+      ProjectAccess access =
+          new ProjectAccess(catalog.syncView().requireProject(id), caller, Permission.ADMIN);
+      protectDefaultBranch(access, requestId);
+      return access;
+    } catch (RefusedException e) {
+      // A refusal promises that nothing happened, but the project is in the catalog by now.
+      throw new OutcomeUnknownException(
+          "the project was created, but is not ready: " + e.getMessage(), e);
+    }
+  }
+
+  /** Streams the projects that {@code caller} can read, by owner and name. */
+  public Stream<Project> streamProjects(Principal caller) {
+    return new ProjectPermissions(catalog.syncView()).streamReadableProjects(caller);
+  }
+
+  /** Streams the projects of one owner that {@code caller} can read, by name. */
+  public Stream<Project> streamProjects(Principal caller, Account owner) {
+    return new ProjectPermissions(catalog.syncView()).streamReadableProjects(caller, owner);
+  }
+
+  /** Changes the name, description, visibility, default branch or topics. */
+  @CanIgnoreReturnValue
+  public Project updateProject(
+      ProjectAccess access, UpdateProject.Builder update, String requestId) {
+    if (update.hasDefaultBranch()) {
+      checkBranchName(update.getDefaultBranch());
+    }
+    return executeUpdate(access, update.clearOwnerId().clearLifecycle(), requestId);
+  }
+
+  /** Moves a project to an owner for which the caller could create one. Teams lose their grants. */
+  public Project transferProject(ProjectAccess access, String ownerLogin, String requestId) {
+    Account owner = requireCreationRight(access.principal(), ownerLogin);
+    return executeUpdate(access, UpdateProject.newBuilder().setOwnerId(owner.getId()), requestId);
+  }
+
+  /** Returns the project, which stays {@code ARCHIVING} until every site has stopped writing. */
+  @CanIgnoreReturnValue
+  public Project archiveProject(ProjectAccess access, String requestId) {
+    return access.project().getLifecycle() == Project.Lifecycle.ARCHIVED
+        ? access.project()
+        : closer.awaitClosed(setLifecycle(access, Project.Lifecycle.ARCHIVING, requestId));
+  }
+
+  @CanIgnoreReturnValue
+  public Project unarchiveProject(ProjectAccess access, String requestId) {
+    // The catalog goes first, because it refuses while a deletion is in progress.
+    Project project = setLifecycle(access, Project.Lifecycle.ACTIVE, requestId);
+    CommandResult result =
+        federation.execute(access.newCommand(requestId).setSetClosed(false).build());
+    if (result.hasRefusal()) {
+      throw new OutcomeUnknownException(
+          "the project is still read-only; repeat the request: "
+              + result.getRefusal().getMessage());
+    }
+    return project;
+  }
+
+  /** Returns the project, which stays {@code DELETING} until every site has stopped writing. */
+  @CanIgnoreReturnValue
+  public Project deleteProject(ProjectAccess access, String requestId) {
+    return closer.awaitClosed(setLifecycle(access, Project.Lifecycle.DELETING, requestId));
+  }
+
+  public Stream<Project> streamDeletedProjects(Principal caller) {
+    caller.requireSiteAdmin();
+    return catalog
+        .syncView()
+        .streamProjectsById(0)
+        .filter(project -> project.getLifecycle() == Project.Lifecycle.DELETED);
+  }
+
+  /** Brings a deleted project back as an archived one. */
+  public Project restoreProject(Principal caller, long projectId, String requestId) {
+    caller.requireSiteAdmin();
+    Project project = catalog.syncView().requireProject(projectId);
+    if (project.getLifecycle() != Project.Lifecycle.DELETED) {
+      throw new RefusedException(Code.CONFLICT, "project %d is not deleted".formatted(projectId));
+    }
+    return setLifecycle(
+        new ProjectAccess(project, caller, Permission.ADMIN),
+        Project.Lifecycle.ARCHIVED,
+        requestId);
+  }
+
+  public List<Member> listMembers(ProjectAccess access) {
+    CatalogView view = catalog.syncView();
+    return view.listGrantsInProject(access.projectId()).stream()
+        .map(grant -> describeGrant(view, grant))
+        .toList();
+  }
+
+  /** Sets the grant of a user or a team. {@link Permission#NONE} removes it. */
+  public void setPermission(
+      ProjectAccess access, long granteeId, Permission permission, String requestId) {
+    access.require(Permission.ADMIN);
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setProjectId(access.projectId())
+            .setGranteeId(granteeId)
+            .setRole(permission.toRole());
+    catalog.execute(
+        access.principal().toActor(), CatalogCommand.newBuilder().setPutGrant(grant), requestId);
+  }
+
+  private static Member describeGrant(CatalogView view, Grant grant) {
+    long id = grant.getGranteeId();
+    Optional<Team> team = view.findTeam(id);
+    String name = team.map(Team::getSlug).orElseGet(() -> view.requireAccount(id).getLogin());
+    return new Member(id, name, team.isPresent(), Permission.fromRole(grant.getRole()));
+  }
+
+  private void protectDefaultBranch(ProjectAccess access, String requestId) {
+    ProtectionRule rule =
+        Protection.DEFAULT_RULE.toBuilder().setPattern(access.project().getDefaultBranch()).build();
+    if (!rule.equals(Protection.DEFAULT_RULE)) {
+      requireAccepted(federation.execute(access.newCommand(requestId).setProtect(rule).build()));
+    }
+  }
+
+  private Project setLifecycle(
+      ProjectAccess access, Project.Lifecycle lifecycle, String requestId) {
+    return executeUpdate(access, UpdateProject.newBuilder().setLifecycle(lifecycle), requestId);
+  }
+
+  private Project executeUpdate(
+      ProjectAccess access, UpdateProject.Builder update, String requestId) {
+    access.require(Permission.ADMIN);
+    catalog.execute(
+        access.principal().toActor(),
+        CatalogCommand.newBuilder().setUpdateProject(update.setId(access.projectId())),
+        requestId);
+    return catalog.syncView().requireProject(access.projectId());
+  }
+
+  private Account requireCreationRight(Principal caller, String ownerLogin) {
+    caller.requireScope(TokenScope.REPO);
+    CatalogView view = catalog.syncView();
+    Account owner = view.requireAccount(ownerLogin);
+    if (owner.getId() != caller.id()
+        && !caller.isSiteAdmin()
+        && view.findMembership(caller.id(), owner.getId(), 0).isEmpty()) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s cannot create projects for %s".formatted(caller.login(), owner.getLogin()));
+    }
+    return owner;
+  }
+
+  private static void checkBranchName(String branch) {
+    if (!Repository.isValidRefName(RefNames.BRANCH_PREFIX + branch)) {
+      throw new RefusedException(
+          Code.INVALID, "default_branch is not a valid branch name: " + branch);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.legate.server.catalog;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CredentialId;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SshKey;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.Secrets;
+import dev.legate.server.auth.SshPublicKey;
+import dev.legate.server.auth.TokenScope;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Users, their access tokens and their SSH keys. */
+public final class UserService {
+  public static final Duration DEFAULT_TOKEN_LIFETIME = Duration.ofDays(365);
+  public static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(3660);
+
+  /** Lets secret scanners recognize a leaked token. */
+  private static final String TOKEN_PREFIX = "lgt_";
+
+  private static final ImmutableList<String> DEFAULT_SCOPES = ImmutableList.of("repo", "user");
+
+  /** A new token with its secret, which cannot be recovered later. */
+  public record CreatedToken(AccessToken token, String secret) {
+    @Override
+    public String toString() {
+      return "token " + token.getId();
+    }
+  }
+
+  /** Empty {@code scopes} and a null {@code expiresAt} select the defaults. */
+  public record TokenRequest(String note, List<String> scopes, @Nullable Instant expiresAt) {
+    public TokenRequest {
+      note = nullToEmpty(note);
+      scopes =
+          scopes == null || scopes.isEmpty()
+              ? DEFAULT_SCOPES
+              : ImmutableSet.copyOf(scopes).asList();
+    }
+  }
+
+  private final Catalog catalog;
+  private final Clock clock;
+
+  UserService(Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+  }
+
+  public Account createUser(Principal caller, Account user, String requestId) {
+    caller.requireSiteAdmin();
+    long id =
+        catalog.execute(
+            caller.toActor(), CatalogCommand.newBuilder().setCreateUser(user), requestId);
+    return catalog.syncView().requireAccount(id);
+  }
+
+  /**
+   * Users change only their own display name. The email address takes an administrator, because
+   * CODEOWNERS files identify users by it.
+   */
+  @CanIgnoreReturnValue
+  public Account updateUser(Principal caller, UpdateAccount update, String requestId) {
+    UpdateAccount ownProfile = UpdateAccount.newBuilder().setId(caller.id()).build();
+    if (update.toBuilder().clearDisplayName().build().equals(ownProfile)) {
+      caller.requireScope(TokenScope.USER);
+    } else {
+      caller.requireSiteAdmin();
+    }
+    catalog.execute(
+        caller.toActor(), CatalogCommand.newBuilder().setUpdateAccount(update), requestId);
+    return catalog.syncView().requireAccount(update.getId());
+  }
+
+  public CreatedToken createToken(
+      Principal caller, long userId, TokenRequest request, String requestId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    for (String name : request.scopes()) {
+      if (!TokenScope.isKnownName(name)) {
+        throw new RefusedException(
+            Code.INVALID,
+            "unknown scope \"%s\"; the scopes are %s".formatted(name, TokenScope.ALL));
+      }
+    }
+    TokenScope.expandNames(request.scopes()).forEach(caller::requireScope);
+    String secret = TOKEN_PREFIX + Secrets.generateSecret();
+    AccessToken.Builder token =
+        AccessToken.newBuilder()
+            .setUserId(userId)
+            .setHash(Secrets.hashSecret(secret))
+            .setNote(request.note())
+            .addAllScopes(request.scopes())
+            .setExpiresAtMillis(resolveExpiry(request).toEpochMilli());
+    long id =
+        catalog.execute(
+            caller.toActor(), CatalogCommand.newBuilder().setCreateToken(token), requestId);
+    AccessToken stored = catalog.syncView().requireToken(userId, id);
+    if (!stored.getHash().equals(token.getHash())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "this request already created token %d, whose secret cannot be shown again"
+              .formatted(id));
+    }
+    return new CreatedToken(stored, secret);
+  }
+
+  public List<AccessToken> listTokens(Principal caller, long userId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    return catalog.syncView().listTokens(userId);
+  }
+
+  public void deleteToken(Principal caller, long userId, long tokenId, String requestId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(tokenId);
+    catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteToken(id), requestId);
+  }
+
+  /** Adds a key with the caller's scopes. An empty {@code title} selects the key's comment. */
+  @CanIgnoreReturnValue
+  public SshKey addSshKey(Principal caller, String title, String publicKey, String requestId) {
+    caller.requireScope(TokenScope.USER);
+    caller.requireScope(TokenScope.READ_REPO);
+    SshPublicKey parsed = SshPublicKey.parse(publicKey);
+    SshKey.Builder key =
+        SshKey.newBuilder()
+            .setUserId(caller.id())
+            .setFingerprint(parsed.fingerprint())
+            .setPublicKey(parsed.encoded())
+            .setTitle(title.isBlank() ? parsed.comment() : title.strip());
+    caller.scopes().forEach(scope -> key.addScopes(scope.toString()));
+    long id =
+        catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId);
+    return catalog.syncView().requireSshKey(caller.id(), id);
+  }
+
+  public List<SshKey> listSshKeys(Principal caller, long userId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    return catalog.syncView().listSshKeys(userId);
+  }
+
+  public void deleteSshKey(Principal caller, long userId, long keyId, String requestId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(keyId);
+    catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteSshKey(id), requestId);
+  }
+
+  private Instant resolveExpiry(TokenRequest request) {
+    Instant now = clock.instant();
+    Instant expiresAt = requireNonNullElse(request.expiresAt(), now.plus(DEFAULT_TOKEN_LIFETIME));
+    if (!expiresAt.isAfter(now) || expiresAt.isAfter(now.plus(MAX_TOKEN_LIFETIME))) {
+      throw new RefusedException(
+          Code.INVALID,
+          "expires_at must be within the next %d days: %s"
+              .formatted(MAX_TOKEN_LIFETIME.toDays(), expiresAt));
+    }
+    return expiresAt;
+  }
+
+  private static void requireSelfOrSiteAdmin(Principal caller, long userId) {
+    caller.requireScope(TokenScope.USER);
+    if (caller.id() != userId) {
+      caller.requireSiteAdmin();
+    }
+  }
+}
