@@ -7,10 +7,12 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,11 +34,7 @@ public final class LogRetention {
             tables,
             ShardView.OLDEST_PAYLOADS,
             state.getPayloadTrimmedPosition(),
-            logged ->
-                logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis()
-                    && state.getOutboxesMap().values().stream()
-                        .allMatch(outbox ->
-                            VersionVectors.covers(outbox.getAcknowledged(), logged.record())),
+            logged -> logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis(),
             logged -> {
               tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
               tables.delete(
@@ -106,11 +104,15 @@ public final class LogRetention {
       Predicate<LoggedRecord> isExpired,
       Consumer<LoggedRecord> delete) {
     LogView log = new LogView(tables);
+    Collection<OutboxState> outboxes = log.state().getOutboxesMap().values();
     List<LoggedRecord> expired = new ArrayList<>();
     log.scan(
         trimmedPosition + 1,
         logged ->
             isExpired.test(logged)
+                && outboxes.stream()
+                    .allMatch(
+                        outbox -> VersionVectors.covers(outbox.getAcknowledged(), logged.record()))
                 && expired.add(logged)
                 && expired.size() < MAX_ENTRIES_PER_STAGE);
     if (expired.isEmpty()) {

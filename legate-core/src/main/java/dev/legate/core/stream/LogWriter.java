@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -84,6 +85,12 @@ public final class LogWriter {
               ? previous.getOutboxesOrThrow(peer).toBuilder()
               : countPending(VersionVector.getDefaultInstance(), previous.getApplied());
       if (peer.equals(sender)) {
+        advanceOutbox(
+            outbox,
+            VersionVectors.advance(
+                outbox.getAcknowledged(),
+                record.getOrigin(),
+                VersionVectors.getHead(previous.getApplied(), record.getOrigin())));
         outbox.setAcknowledged(
             VersionVectors.advance(outbox.getAcknowledged(), record.getOrigin(), head));
       } else if (!VersionVectors.covers(outbox.getAcknowledged(), record)) {
@@ -109,21 +116,11 @@ public final class LogWriter {
     if (!listPeers().contains(acknowledge.getPeer())) {
       return;
     }
-    OutboxState outbox = log.getOutbox(acknowledge.getPeer());
-    OutboxState.Builder updated;
-    if (acknowledge.getRewind()) {
-      updated = countPending(acknowledge.getApplied(), previous.getApplied());
-    } else {
-      // Counting only the newly acknowledged records keeps the cost independent of the backlog.
-      OutboxState.Builder delivered =
-          countPending(outbox.getAcknowledged(), acknowledge.getApplied());
-      updated =
-          OutboxState.newBuilder()
-              .setAcknowledged(
-                  VersionVectors.merge(outbox.getAcknowledged(), acknowledge.getApplied()))
-              .setPendingRecords(outbox.getPendingRecords() - delivered.getPendingRecords())
-              .setPendingBytes(outbox.getPendingBytes() - delivered.getPendingBytes());
-    }
+    OutboxState.Builder updated =
+        acknowledge.getRewind()
+            ? countPending(acknowledge.getApplied(), previous.getApplied())
+            : advanceOutbox(
+                log.getOutbox(acknowledge.getPeer()).toBuilder(), acknowledge.getApplied());
     LogState.Builder state = previous.toBuilder();
     putOutbox(state, acknowledge.getPeer(), updated.build());
     putState(state);
@@ -164,6 +161,16 @@ public final class LogWriter {
         .filter(site -> !site.getRetired() && !site.getName().equals(view.site()))
         .map(SiteState::getName)
         .toList();
+  }
+
+  /** Subtracts only the newly acknowledged records, so the cost is independent of the backlog. */
+  @CanIgnoreReturnValue
+  private OutboxState.Builder advanceOutbox(OutboxState.Builder outbox, VersionVector applied) {
+    OutboxState.Builder delivered = countPending(outbox.getAcknowledged(), applied);
+    return outbox
+        .setAcknowledged(VersionVectors.merge(outbox.getAcknowledged(), applied))
+        .setPendingRecords(outbox.getPendingRecords() - delivered.getPendingRecords())
+        .setPendingBytes(outbox.getPendingBytes() - delivered.getPendingBytes());
   }
 
   /** Totals the logged records that {@code through} covers and {@code acknowledged} does not. */

@@ -31,10 +31,9 @@ final class Ledger {
   void addRecord(ProjectRecord record) {
     String requestId = record.getRequestId();
     if (!requestId.isEmpty()) {
+      ProjectRecord earlier = recordsByRequestId.put(requestId, record);
       Violation.check(
-          recordsByRequestId.put(requestId, record) == null,
-          "P1: request %s took effect twice",
-          requestId);
+          earlier == null, "P1: a request took effect twice: %s and %s", earlier, record);
       Violation.check(
           !refusedRequestIds.contains(requestId), "P6: refused request %s took effect", requestId);
     }

@@ -181,7 +181,8 @@ public final class Simulation {
   }
 
   private void sendAcknowledgement(SimulatedNetwork.Route route) {
-    VersionVector received = Installation.getReceived(route.sender(), route.receiver());
+    SimulatedNetwork.Route recordRoute = route.reverse();
+    VersionVector received = Installation.getReceived(recordRoute.receiver(), recordRoute.sender());
     network.sendDatagram(
         route, () -> installation.acknowledge(route.receiver(), route.sender(), received, false));
   }

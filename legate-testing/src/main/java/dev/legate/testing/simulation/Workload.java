@@ -94,7 +94,7 @@ final class Workload {
               .setPinLease(
                   LeasePin.newBuilder().setScope(scope).setSite(random.nextBoolean() ? site : ""));
       case 7 -> Command.newBuilder().setSkipNumbersThrough(random.nextInt(80));
-      case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(12) == 0);
+      case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(30) == 0);
       default -> Commands.createGrant(scope, site);
     };
   }
@@ -164,7 +164,12 @@ final class Workload {
   }
 
   private RefUpdate.Builder createUpdate(ProjectView view) {
-    return Commands.createUpdate(view, choose(REF_NAMES), createObjectId());
+    // Most forwards fail on this network, so a second draw favors names that the site owns.
+    String name = choose(REF_NAMES);
+    return Commands.createUpdate(
+        view,
+        view.leases().getOwner(name).equals(view.site()) ? name : choose(REF_NAMES),
+        createObjectId());
   }
 
   private String createObjectId() {
