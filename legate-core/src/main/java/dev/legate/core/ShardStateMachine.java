@@ -91,10 +91,7 @@ public final class ShardStateMachine {
           ProjectSnapshots.install(
               buffer, site, command.getProjectId(), command.getInstallSnapshot());
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
-      case PURGE_PROJECT -> {
-        LogRetention.preparePurge(tables, site);
-        log.setStreamFault("", false);
-      }
+      case PURGE_PROJECT -> LogRetention.purge(buffer, site, command.getProjectId());
       default -> {
         return writeRecord(tables, command);
       }

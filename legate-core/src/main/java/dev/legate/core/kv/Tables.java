@@ -24,6 +24,17 @@ public sealed class Tables permits MutableTables {
     return projectId;
   }
 
+  /** Returns whether the project has no key in any table. */
+  public final boolean isEmpty() {
+    List<byte[]> keys = new ArrayList<>();
+    reader.scan(
+        Table.encodeBound(projectId, 0),
+        Table.encodeBound(projectId + 1, 0),
+        ScanOrder.ASCENDING,
+        (key, _) -> !keys.add(key));
+    return keys.isEmpty();
+  }
+
   public <V> Optional<V> find(Table<V> table, Key key) {
     return Optional.ofNullable(reader.get(table.encodeKey(projectId, key))).map(table::decodeValue);
   }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -46,6 +48,13 @@ public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
   @Override
   public void delete(byte[] key) {
     mutations.put(key, Optional.empty());
+  }
+
+  /** Deletes the first {@code limit} keys in [{@code startKey}, {@code endKey}). */
+  public void deleteRange(byte[] startKey, byte[] endKey, int limit) {
+    List<byte[]> keys = new ArrayList<>();
+    scan(startKey, endKey, ScanOrder.ASCENDING, (key, _) -> keys.add(key) && keys.size() < limit);
+    keys.forEach(this::delete);
   }
 
   @Override

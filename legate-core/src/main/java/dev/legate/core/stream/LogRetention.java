@@ -6,6 +6,7 @@ import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
@@ -24,6 +25,8 @@ import java.util.function.Predicate;
 public final class LogRetention {
   /** Bounds the time for which one command occupies the shard. */
   private static final int MAX_ENTRIES_PER_STAGE = 2000;
+
+  private static final int MAX_KEYS_PER_PURGE = 20_000;
 
   private LogRetention() {}
 
@@ -67,8 +70,19 @@ public final class LogRetention {
     }
   }
 
-  /** Removes a deleted project from the shard's age indexes, once no site needs its log. */
-  public static void preparePurge(MutableTables tables, String site) {
+  /** Erases a bounded part of a deleted project. The caller repeats this until nothing is left. */
+  public static void purge(WriteBuffer buffer, String site, long projectId) {
+    MutableTables tables = new MutableTables(buffer, projectId);
+    if (new ProjectView(tables, site).exists()) {
+      removeFromShardIndexes(tables, site);
+      // From here on the project does not exist, however many of its keys remain.
+      buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
+    }
+    buffer.deleteRange(
+        Table.encodeBound(projectId, 0), Table.encodeBound(projectId + 1, 0), MAX_KEYS_PER_PURGE);
+  }
+
+  private static void removeFromShardIndexes(MutableTables tables, String site) {
     ProjectView view = new ProjectView(tables, site);
     LogView log = view.log();
     LogState state = log.state();
@@ -79,6 +93,9 @@ public final class LogRetention {
           Code.CONFLICT,
           "project %d is still open or has undelivered records".formatted(view.projectId()));
     }
+    tables
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .delete(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()));
     log.find(state.getPayloadTrimmedPosition() + 1)
         .ifPresent(oldest -> deleteAgeIndex(tables, ShardView.OLDEST_PAYLOADS, oldest.record()));
     log.find(state.getTrimmedPosition() + 1)

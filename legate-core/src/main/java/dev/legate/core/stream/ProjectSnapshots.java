@@ -16,9 +16,7 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -77,9 +75,7 @@ public final class ProjectSnapshots {
         throw new RefusedException(
             Code.CONFLICT, "the snapshot lacks records that %s has applied".formatted(site));
       }
-      List<byte[]> staleKeys = new ArrayList<>();
-      buffer.scan(startKey, endKey, ScanOrder.ASCENDING, (key, _) -> staleKeys.add(key));
-      staleKeys.forEach(buffer::delete);
+      buffer.deleteRange(startKey, endKey, Integer.MAX_VALUE);
     } else if (chunk.getIndex() != log.getNextSnapshotChunk()
         || !chunk.getApplied().equals(log.getSnapshotVector())) {
       throw new RefusedException(

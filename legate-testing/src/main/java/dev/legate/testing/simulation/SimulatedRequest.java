@@ -5,6 +5,8 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.RefNames;
+import org.jspecify.annotations.Nullable;
 
 /** One client's write, routed to the owner and retried under the same request ID. */
 final class SimulatedRequest {
@@ -15,6 +17,7 @@ final class SimulatedRequest {
   private final SimulatedSite entrySite;
   private final Command command;
   private final HandoffPolicy.Mode handoffMode;
+  private @Nullable SimulatedSite lastOwner;
   private int attemptCount;
   private int unansweredCount;
   private boolean finished;
@@ -46,12 +49,28 @@ final class SimulatedRequest {
 
   /** Starts an attempt at the entry site. Earlier attempts may still be in flight. */
   void startAttempt() {
-    if (!finished && !entrySite.isRecovering()) {
+    if (finished || entrySite.isRecovering()) {
+      return;
+    }
+    if (lastOwner != null && isUploadInDoubt()) {
+      forward(lastOwner);
+    } else {
       handleResult(evaluate(entrySite, command.toBuilder()));
     }
   }
 
+  /**
+   * The site that evaluates an upload depends on which reviews match, and so can change without a
+   * handoff that would carry the request ID along. Such a request must not move while in doubt.
+   */
+  private boolean isUploadInDoubt() {
+    return unansweredCount > 0
+        && command.getPush().getUpdatesList().stream()
+            .anyMatch(update -> RefNames.isUpload(update.getName()));
+  }
+
   private void forward(SimulatedSite owner) {
+    lastOwner = owner;
     SimulatedNetwork.Route route = new SimulatedNetwork.Route(entrySite, owner);
     unansweredCount++;
     network.sendCallMessage(
@@ -94,7 +113,7 @@ final class SimulatedRequest {
     Refusal refusal = result.getRefusal();
     boolean retryable =
         refusal.getCode() == Code.NOT_OWNER || refusal.getCode() == Code.LEASE_REQUIRED;
-    if (!retryable || ++attemptCount >= MAX_ATTEMPT_COUNT) {
+    if (!retryable || isUploadInDoubt() || ++attemptCount >= MAX_ATTEMPT_COUNT) {
       finished = true;
       // With an attempt unanswered, the client is told "outcome unknown" instead.
       if (unansweredCount == 0) {

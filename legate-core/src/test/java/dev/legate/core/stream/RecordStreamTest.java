@@ -1,0 +1,145 @@
+package dev.legate.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.ShardView;
+import dev.legate.core.TestSite;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.TrimLog;
+import dev.legate.core.proto.VersionVector;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecordStreamTest {
+  private final TestSite frankfurt = new TestSite("frankfurt");
+  private final TestSite bangalore = new TestSite("bangalore");
+
+  @BeforeEach
+  void createProject() {
+    TestSite.createProject(frankfurt, bangalore);
+  }
+
+  @Test
+  void appliesRecordsOnceAndInOrder() {
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    bangalore.accept(bangalore.buildPush("bangalore/a", 3));
+    List<Command.Builder> deliveries = bangalore.buildDeliveries(frankfurt);
+
+    frankfurt.expectRefusal(deliveries.get(1), Code.STREAM_GAP);
+    deliveries.forEach(frankfurt::accept);
+    frankfurt.accept(deliveries.getFirst());
+
+    assertThat(frankfurt.view().refs().listHistory("refs/heads/bangalore/a", 1, 10))
+        .extracting(RefHistoryEntry::getNewId)
+        .containsExactly(TestSite.formatId(2), TestSite.formatId(3));
+    assertThat(frankfurt.view().state().getRefChecksum())
+        .isEqualTo(bangalore.view().state().getRefChecksum());
+  }
+
+  @Test
+  void marksRecordFinalOnceAcknowledged() {
+    long sequence = bangalore.accept(bangalore.buildPush("bangalore/a", 2)).getSequence();
+    assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();
+    assertThat(new ShardView(bangalore.store).listPendingProjects("frankfurt"))
+        .containsExactly(TestSite.PROJECT_ID);
+
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(bangalore.view().isFinal("bangalore", sequence)).isTrue();
+    assertThat(new ShardView(bangalore.store).listPendingProjects("frankfurt")).isEmpty();
+  }
+
+  @Test
+  void stopsStreamOnRecordWrittenWithoutLease() throws Exception {
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    Command.Builder delivery = bangalore.buildDeliveries(frankfurt).getFirst();
+    ProjectRecord.Builder record =
+        ProjectRecord.parseFrom(delivery.getApplyRecord().getEncodedRecord()).toBuilder();
+    record.getChangesBuilder(0).getRefBuilder().setName("refs/heads/a");
+    delivery.getApplyRecordBuilder().setEncodedRecord(record.build().toByteString());
+
+    frankfurt.expectRefusal(delivery, Code.STREAM_FAULT);
+
+    assertThat(frankfurt.view().refs().find("refs/heads/a")).isEmpty();
+    assertThat(new ShardView(frankfurt.store).listStoppedProjects())
+        .containsExactly(TestSite.PROJECT_ID);
+  }
+
+  @Test
+  void ignoresRecordRelayedByAnotherReplica() {
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    Command.Builder delivery = bangalore.buildDeliveries(frankfurt).getFirst();
+    delivery.getApplyRecordBuilder().setSender("austin");
+
+    frankfurt.expectRefusal(delivery, Code.STREAM_GAP);
+  }
+
+  @Test
+  void stopsProjectAfterUnannouncedRollback() {
+    MemoryStore oldDisk = bangalore.store.copy();
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    bangalore.deliverTo(frankfurt);
+    bangalore.store = oldDisk;
+    bangalore.accept(bangalore.buildPush("bangalore/a", 3));
+
+    bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
+
+    bangalore.expectRefusal(bangalore.buildPush("bangalore/b", 4), Code.STREAM_FAULT);
+    assertThat(bangalore.view().refs().getObjectId("refs/heads/bangalore/a"))
+        .isEqualTo(TestSite.formatId(3));
+    assertThat(frankfurt.view().refs().getObjectId("refs/heads/bangalore/a"))
+        .isEqualTo(TestSite.formatId(2));
+  }
+
+  @Test
+  void rescuesLatePushOfRetiredSite() {
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+    frankfurt.accept(frankfurt.buildPush("bangalore/a", 3));
+
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.view().refs().getObjectId("refs/heads/bangalore/a"))
+        .isEqualTo(TestSite.formatId(3));
+    assertThat(frankfurt.view().refs().getObjectId("refs/rescue/bangalore/heads/bangalore/a"))
+        .isEqualTo(TestSite.formatId(2));
+  }
+
+  @Test
+  void trimsOnlyAcknowledgedRecords() {
+    TrimLog trim =
+        TrimLog.newBuilder().setPayloadsBeforeMillis(5000).setRecordsBeforeMillis(5000).build();
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+
+    bangalore.accept(Command.newBuilder().setTrimLog(trim));
+    assertThat(bangalore.buildDeliveries(frankfurt)).hasSize(1);
+    assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim))
+        .containsExactly(TestSite.PROJECT_ID);
+
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(Command.newBuilder().setTrimLog(trim));
+    assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim)).isEmpty();
+    assertThat(bangalore.view().log().needsSnapshot(VersionVector.getDefaultInstance())).isTrue();
+  }
+
+  @Test
+  void purgesProjectOnlyAfterEveryReplicaHasClosedIt() {
+    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    bangalore.accept(bangalore.buildPush("bangalore/a", 2));
+    frankfurt.expectRefusal(Command.newBuilder().setPurgeProject(true), Code.CONFLICT);
+
+    frankfurt.deliverTo(bangalore);
+    bangalore.expectRefusal(bangalore.buildPush("bangalore/a", 3), Code.PROJECT_CLOSED);
+    bangalore.deliverTo(frankfurt);
+    assertThat(frankfurt.view().refs().getObjectId("refs/heads/bangalore/a"))
+        .isEqualTo(TestSite.formatId(2));
+
+    frankfurt.accept(Command.newBuilder().setPurgeProject(true));
+    assertThat(frankfurt.view().tables().isEmpty()).isTrue();
+  }
+}
