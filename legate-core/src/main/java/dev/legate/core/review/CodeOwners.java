@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,7 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
       List.of(".github/CODEOWNERS", "CODEOWNERS", "docs/CODEOWNERS", ".gitlab/CODEOWNERS");
 
   private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final String REPLACEMENT_CHARACTER = "\uFFFD";
   private static final Pattern OWNER = Pattern.compile("@[^@/,]+(/[^@/,]+)?|[^@/,]+@[^@/,]+");
 
   /**
@@ -29,8 +32,12 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
    */
   public record Rule(int lineNumber, PathPattern pattern, List<String> owners) {}
 
-  /** Parses {@code text}, which may have any line endings and a byte-order mark. */
-  public static CodeOwners parse(String text) {
+  /** Parses UTF-8 {@code content}, which may have any line endings and a byte-order mark. */
+  public static CodeOwners parse(byte[] content) {
+    String text = new String(content, UTF_8);
+    if (text.contains("\0")) {
+      return new CodeOwners(List.of(), List.of("is UTF-16 or binary; save it as UTF-8"));
+    }
     List<Rule> rules = new ArrayList<>();
     List<String> errors = new ArrayList<>();
     List<String> lines = text.lines().toList();
@@ -56,6 +63,9 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
 
   private static Rule parseRule(int lineNumber, List<String> tokens) {
     String pattern = tokens.getFirst();
+    if (tokens.stream().anyMatch(token -> token.contains(REPLACEMENT_CHARACTER))) {
+      throw new IllegalArgumentException("the text is not valid UTF-8; save the file as UTF-8");
+    }
     if (pattern.startsWith("!")) {
       throw new IllegalArgumentException(
           "negated pattern '%s' is not supported".formatted(pattern));

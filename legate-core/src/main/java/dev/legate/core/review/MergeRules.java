@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
  * commits the merge all evaluate these same rules.
  */
 public final class MergeRules {
-  /** The subject of a refusal that is due to a {@link MergeBlocker}. */
-  public static final String BLOCKED_SUBJECT = "merge rules";
+  private static final String BLOCKED_SUBJECT = "merge rules";
+  private static final String CONFLICT_SUBJECT = "merge conflict";
 
   private MergeRules() {}
 
@@ -63,7 +63,16 @@ public final class MergeRules {
     return blockers;
   }
 
-  /** Refuses with {@code CONFLICT} and {@link #BLOCKED_SUBJECT} if there is any blocker. */
+  /** Returns whether {@code refusal} is due to any {@link MergeBlocker}. */
+  public static boolean isBlocked(Refusal refusal) {
+    return refusal.getSubject().equals(BLOCKED_SUBJECT) || isConflict(refusal);
+  }
+
+  /** Returns whether {@code refusal} is due to a conflict, which waiting does not resolve. */
+  public static boolean isConflict(Refusal refusal) {
+    return refusal.getSubject().equals(CONFLICT_SUBJECT);
+  }
+
   public static void requireNoBlockers(Review review, List<MergeBlocker> blockers) {
     if (!blockers.isEmpty()) {
       throw createRefusal(review, blockers);
@@ -75,7 +84,10 @@ public final class MergeRules {
     return new RefusedException(
         Refusal.newBuilder()
             .setCode(Code.CONFLICT)
-            .setSubject(BLOCKED_SUBJECT)
+            .setSubject(
+                blockers.stream().anyMatch(blocker -> blocker.kind() == Kind.CONFLICT)
+                    ? CONFLICT_SUBJECT
+                    : BLOCKED_SUBJECT)
             .setMessage("review #%d cannot be merged: %s".formatted(review.getNumber(), reasons))
             .build());
   }

@@ -26,6 +26,15 @@ public final class ReviewLimits {
     checkCount("characters in the " + field, text.length(), MAX_BODY_LENGTH);
   }
 
+  /** Refuses a message that is too long, or that {@code git fsck} would reject. */
+  public static void checkCommitMessage(String message) {
+    checkBody("commit message", message);
+    if (message.contains("\0")) {
+      throw new RefusedException(
+          Code.INVALID, "a commit message must not contain the NUL character");
+    }
+  }
+
   /** Refuses {@code text} if it is too long or has a control character. */
   static void checkLine(String field, String text, int maxLength) {
     checkCount("characters in the " + field, text.length(), maxLength);

@@ -18,6 +18,7 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.ThreadResolution;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -232,6 +233,22 @@ public final class ReviewView {
   /** Returns all statuses of a commit, newest first. */
   public List<CommitStatus> listStatuses(String commitId) {
     return tables.list(ReviewTables.STATUSES, Key.of(commitId)).reversed();
+  }
+
+  /** Searches from the newest status, so a recent one is found at once. */
+  public Optional<CommitStatus> findStatus(String commitId, long statusId) {
+    List<CommitStatus> matches = new ArrayList<>();
+    tables.scan(
+        ReviewTables.STATUSES,
+        Key.of(commitId),
+        ScanOrder.DESCENDING,
+        status -> {
+          if (status.getId() == statusId) {
+            matches.add(status);
+          }
+          return matches.isEmpty();
+        });
+    return matches.stream().findFirst();
   }
 
   /** Returns the status that counts for each context. Contexts ignore case, as on GitHub. */

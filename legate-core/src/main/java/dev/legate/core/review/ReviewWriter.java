@@ -6,6 +6,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -88,7 +89,7 @@ final class ReviewWriter {
             revision
                 .setNumber(number)
                 .setTargetBranch(review.getTargetBranch())
-                .setTargetTipId(context.view().refs().getObjectId(Reviews.getTargetRef(review)))
+                .setTargetTipId(findTargetTip())
                 .setUploader(actor)
                 .setCreated(WriteStamps.create(context)));
     addEvent(number == 1 ? Kind.OPENED : Kind.REVISION_ADDED, "");
@@ -229,11 +230,18 @@ final class ReviewWriter {
     if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
       addRevision(revision);
     } else {
-      review.setCurrentRevision(
-          revision
-              .setTargetBranch(branch)
-              .setTargetTipId(context.view().refs().getObjectId(Reviews.getTargetRef(review))));
+      review.setCurrentRevision(revision.setTargetBranch(branch).setTargetTipId(findTargetTip()));
     }
+  }
+
+  /** A push must succeed after its review's target was deleted, so the last known tip stands in. */
+  private String findTargetTip() {
+    return context
+        .view()
+        .refs()
+        .find(Reviews.getTargetRef(review))
+        .map(RefState::getObjectId)
+        .orElse(review.getCurrentRevision().getTargetTipId());
   }
 
   private void requireValidTarget() {

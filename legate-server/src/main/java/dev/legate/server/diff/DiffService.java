@@ -103,13 +103,19 @@ public final class DiffService {
   /** Returns every path that {@code range} adds, changes or deletes, with no limit on the count. */
   public List<String> listChangedPaths(ObjectReader reader, CommitRange range) throws IOException {
     Trees trees = parseTrees(reader, range);
+    return listChangedPaths(reader, trees.base(), trees.head());
+  }
+
+  /** Returns every path in which two trees differ. A null {@code oldTree} is the empty tree. */
+  public static List<String> listChangedPaths(
+      ObjectReader reader, @Nullable ObjectId oldTree, ObjectId newTree) throws IOException {
     try (TreeWalk walk = new TreeWalk(reader)) {
-      if (trees.base() == null) {
+      if (oldTree == null) {
         walk.addTree(new EmptyTreeIterator());
       } else {
-        walk.addTree(trees.base());
+        walk.addTree(oldTree);
       }
-      walk.addTree(trees.head());
+      walk.addTree(newTree);
       walk.setRecursive(true);
       walk.setFilter(TreeFilter.ANY_DIFF);
       List<String> paths = new ArrayList<>();

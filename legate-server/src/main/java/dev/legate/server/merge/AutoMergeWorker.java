@@ -1,0 +1,210 @@
+package dev.legate.server.merge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.CancelAutoMerge;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.MergeRequest;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewView;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out this site's requests to merge when ready, in the shards that this node leads.
+ *
+ * <p>Readiness depends on records, permissions and the link, so the worker polls the index of
+ * projects with a request, and skips a project while none of the three has changed.
+ */
+public final class AutoMergeWorker implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(AutoMergeWorker.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_CONCURRENT_PROJECT_COUNT = 16;
+
+  /** Everything that can make a blocked review ready. */
+  private record Inputs(long logPosition, long catalogVersion, List<String> connectedSites) {}
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final Catalog catalog;
+  private final ReviewStore store;
+  private final MergeChecker checker;
+  private final MergeService merges;
+  private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
+  private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("auto-merge").factory());
+
+  public AutoMergeWorker(
+      SiteCluster cluster,
+      Federation federation,
+      Catalog catalog,
+      ReviewStore store,
+      MergeChecker checker,
+      MergeService merges) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.store = store;
+    this.checker = checker;
+    this.merges = merges;
+  }
+
+  public void start() {
+    executor.execute(this::pollUntilClosed);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void pollUntilClosed() {
+    while (!executor.isShutdown()) {
+      try {
+        Thread.sleep(POLL_INTERVAL);
+        pollShards();
+      } catch (InterruptedException e) {
+        return;
+      } catch (RefusedException | RejectedExecutionException e) {
+        logger.debug("Cannot list the requests to merge when ready", e);
+      } catch (RuntimeException e) {
+        logger.warn("Listing the requests to merge when ready failed", e);
+      }
+    }
+  }
+
+  private void pollShards() {
+    Map<Long, Long> logPositions = new LinkedHashMap<>();
+    for (ShardLocation location : cluster.listShards()) {
+      if (cluster.isLeader(location.shardId())) {
+        try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
+          for (long projectId : ReviewView.listAutoMergeProjects(shard.reader())) {
+            logPositions.put(projectId, shard.project(projectId).log().state().getPosition());
+          }
+        }
+      }
+    }
+    evaluatedInputs.keySet().retainAll(logPositions.keySet());
+    logPositions.forEach(this::scheduleProject);
+  }
+
+  private void scheduleProject(long projectId, long logPosition) {
+    Inputs inputs =
+        new Inputs(
+            logPosition,
+            catalog.view().getVersion(),
+            federation.sites().stream().filter(federation::isConnected).toList());
+    if (!inputs.equals(evaluatedInputs.get(projectId))
+        && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
+        && runningProjectIds.add(projectId)) {
+      executor.execute(() -> evaluateProject(projectId, inputs));
+    }
+  }
+
+  private void evaluateProject(long projectId, Inputs inputs) {
+    try {
+      Optional<Project> project =
+          catalog
+              .view()
+              .findProject(projectId)
+              .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
+      if (project.isPresent()) {
+        for (Review review :
+            store.read(projectId, snapshot -> snapshot.reviews().listLocalAutoMergeReviews())) {
+          store
+              .read(
+                  projectId,
+                  snapshot -> findReadyRequest(snapshot, project.get(), review.getNumber()))
+              .ifPresent(request -> mergeOrCancel(project.get(), review.getNumber(), request));
+        }
+      }
+      evaluatedInputs.put(projectId, inputs);
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("Merge when ready will be retried: projectId={}", projectId, e);
+    } catch (RuntimeException e) {
+      evaluatedInputs.put(projectId, inputs);
+      logger.warn("Merge when ready failed: projectId={}", projectId, e);
+    } finally {
+      runningProjectIds.remove(projectId);
+    }
+  }
+
+  private Optional<AutoMerge> findReadyRequest(ReviewSnapshot snapshot, Project project, int number)
+      throws IOException {
+    Review review = snapshot.reviews().getReview(number);
+    // A review that only a conflict blocks is submitted too, so that its author is told.
+    boolean ready =
+        checker.checkMerge(snapshot, project, review).blockers().stream()
+            .allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.CONFLICT);
+    return snapshot.reviews().findAutoMerge(review, federation.site()).filter(_ -> ready);
+  }
+
+  private void mergeOrCancel(Project project, int number, AutoMerge request) {
+    Actor actor =
+        Actor.newBuilder()
+            .setUserId(request.getUser().getId())
+            .setLogin(request.getUser().getLogin())
+            .build();
+    WriteStamp stamp = request.getStamp();
+    try {
+      merges.submitMerge(
+          project,
+          MergeRequest.newBuilder()
+              .setNumber(number)
+              .setOptions(request.getOptions())
+              .setActor(actor)
+              .setRequestId(
+                  "auto-merge/%s/%d/%d".formatted(stamp.getSite(), stamp.getSequence(), number))
+              .setAutoMerge(true)
+              .build());
+    } catch (RefusedException e) {
+      if (MergeRules.isConflict(e.getRefusal())
+          || e.getCode() == Code.FORBIDDEN
+          || e.getCode() == Code.INVALID) {
+        CancelAutoMerge.Builder cancel =
+            CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage());
+        requireAccepted(
+            federation.execute(
+                Command.newBuilder()
+                    .setProjectId(project.getId())
+                    .setActor(actor)
+                    .setReview(
+                        ReviewCommand.newBuilder().setNumber(number).setCancelAutoMerge(cancel))
+                    .build()));
+      } else if (e.getCode() != Code.CONFLICT) {
+        throw e;
+      }
+      // Otherwise the target's owner had later records, whose arrival starts another evaluation.
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.legate.server.merge;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.diff.DiffService;
+import dev.legate.server.review.RevisionRanges;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Creates the commits that merge one review into one tip of its target. */
+final class MergeBuilder implements AutoCloseable {
+  private static final int MAX_REBASED_COMMIT_COUNT = 1000;
+
+  private final ObjectInserter inserter;
+  private final ObjectReader reader;
+  private final RevWalk walk;
+  private final TreeMerger merger;
+  private final Review review;
+  private final RevCommit target;
+  private final RevCommit head;
+
+  MergeBuilder(ObjectInserter inserter, Review review, ObjectId targetId) throws IOException {
+    this.inserter = inserter;
+    this.reader = inserter.newReader();
+    this.walk = new RevWalk(reader);
+    this.merger = new TreeMerger(inserter);
+    this.review = review;
+    this.target = walk.parseCommit(targetId);
+    this.head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
+  }
+
+  /** Returns the tree that the target has after the merge, by any method. */
+  ObjectId buildTree() throws IOException, MergeConflictException {
+    if (isInTarget(head)) {
+      return target.getTree();
+    }
+    if (hasUnreviewedParent()) {
+      return merger.applyChange(head.getParent(0), head, target);
+    }
+    ObjectId base = RevisionRanges.findMergeBase(reader, head, target);
+    if (base == null) {
+      throw new MergeConflictException(
+          "the review and its target have no common history", List.of());
+    }
+    return base.equals(target) ? head.getTree() : merger.mergeCommits(target, head);
+  }
+
+  /** Returns the files in which {@code treeId} differs from the target. */
+  List<String> listChangedPaths(ObjectId treeId) throws IOException {
+    return DiffService.listChangedPaths(reader, target.getTree(), treeId);
+  }
+
+  /** Returns the new tip of the target, which is the old one if it already contains the review. */
+  ObjectId buildCommits(MergeOptions options, PersonIdent committer)
+      throws IOException, MergeConflictException {
+    if (isInTarget(head)) {
+      return target;
+    }
+    ObjectId treeId = buildTree();
+    return switch (options.getMethod()) {
+      case MERGE -> {
+        ObjectId mergedId =
+            hasUnreviewedParent() ? copyCommit(head, treeId, target, committer) : head;
+        String message = MergeMessages.formatMerge(review, options);
+        yield insertCommit(treeId, List.of(target, mergedId), committer, committer, message);
+      }
+      case SQUASH -> squashCommits(treeId, options, committer);
+      case REBASE -> rebaseCommits(treeId, committer);
+      case UNRECOGNIZED -> throw new RefusedException(Code.INVALID, "the merge method is unknown");
+    };
+  }
+
+  @Override
+  public void close() {
+    walk.close();
+    reader.close();
+  }
+
+  /**
+   * A review of one commit approves that commit only. If its parent was squashed, rebased or
+   * replaced on its way to the target, the original parent must not enter with it.
+   */
+  private boolean hasUnreviewedParent() throws IOException {
+    return Reviews.isSingleCommit(review)
+        && head.getParentCount() > 0
+        && !isInTarget(head.getParent(0));
+  }
+
+  private boolean isInTarget(ObjectId commitId) throws IOException {
+    return RevisionRanges.isAncestor(reader, commitId, target);
+  }
+
+  private ObjectId squashCommits(ObjectId treeId, MergeOptions options, PersonIdent committer)
+      throws IOException {
+    List<PersonIdent> authors =
+        listCommits().stream().map(commit -> getAuthor(commit, committer)).toList();
+    String message = MergeMessages.formatSquash(review, options, head.getFullMessage(), authors);
+    return insertCommit(treeId, List.of(target), authors.getFirst(), committer, message);
+  }
+
+  private ObjectId rebaseCommits(ObjectId treeId, PersonIdent committer)
+      throws IOException, MergeConflictException {
+    if (Reviews.isSingleCommit(review)) {
+      return head.getParent(0).equals(target) ? head : copyCommit(head, treeId, target, committer);
+    }
+    List<RevCommit> commits =
+        listCommits().stream().filter(commit -> commit.getParentCount() == 1).toList();
+    ReviewLimits.checkCount("commits to rebase", commits.size(), MAX_REBASED_COMMIT_COUNT);
+    RevCommit tip = target;
+    for (RevCommit commit : commits) {
+      tip = walk.parseCommit(replayCommit(commit, tip, committer));
+    }
+    // A rebase drops merge commits, and with them whatever their authors changed in them.
+    if (!tip.getTree().equals(treeId)) {
+      throw new MergeConflictException(
+          "rebasing would not give the reviewed content; use the merge or squash method",
+          List.of());
+    }
+    return tip;
+  }
+
+  private ObjectId replayCommit(RevCommit commit, RevCommit onto, PersonIdent committer)
+      throws IOException, MergeConflictException {
+    RevCommit parent = walk.parseCommit(commit.getParent(0));
+    if (parent.equals(onto)) {
+      return commit;
+    }
+    ObjectId treeId = merger.applyChange(parent, commit, onto);
+    boolean alreadyApplied =
+        treeId.equals(onto.getTree()) && !commit.getTree().equals(parent.getTree());
+    return alreadyApplied ? onto : copyCommit(commit, treeId, onto, committer);
+  }
+
+  private List<RevCommit> listCommits() throws IOException {
+    return Reviews.isSingleCommit(review)
+        ? List.of(head)
+        : RevisionRanges.listCommits(
+            reader, review.getCurrentRevision().toBuilder().setTargetTipId(target.name()).build());
+  }
+
+  /** Copies {@code commit} with another tree and another first parent. */
+  private ObjectId copyCommit(
+      RevCommit commit, ObjectId treeId, ObjectId parentId, PersonIdent committer)
+      throws IOException {
+    List<ObjectId> parentIds = new ArrayList<>(List.of(commit.getParents()));
+    parentIds.set(0, parentId);
+    return insertCommit(
+        treeId,
+        parentIds.stream().distinct().toList(),
+        getAuthor(commit, committer),
+        committer,
+        commit.getFullMessage());
+  }
+
+  private ObjectId insertCommit(
+      ObjectId treeId,
+      List<ObjectId> parentIds,
+      PersonIdent author,
+      PersonIdent committer,
+      String message)
+      throws IOException {
+    CommitBuilder commit = new CommitBuilder();
+    commit.setTreeId(treeId);
+    commit.setParentIds(parentIds);
+    commit.setAuthor(author);
+    commit.setCommitter(committer);
+    commit.setMessage(message);
+    return inserter.insert(commit);
+  }
+
+  private static PersonIdent getAuthor(RevCommit commit, PersonIdent fallback) {
+    return requireNonNullElse(commit.getAuthorIdent(), fallback);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.legate.server.merge;
+
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.MergeBlocker;
+import java.util.List;
+
+/**
+ * Whether a review can merge, as far as this site knows. The target's owner decides.
+ *
+ * @param rule the combined protection of the target
+ * @param conflictingPaths the files that conflict with the current tip of the target
+ */
+public record MergeCheck(
+    ProtectionRule rule,
+    List<MergeBlocker> blockers,
+    List<String> conflictingPaths,
+    List<CountedVote> votes,
+    VoteTally tally) {
+  /** A vote and its effect on the current revision. */
+  public record CountedVote(Vote vote, Validity validity) {}
+
+  /** Whether a vote counts, and why. */
+  public enum Validity {
+    /** An approval of the current revision, or a request for changes, which outlasts revisions. */
+    CURRENT,
+    /** An approval of a revision of which the current one is a trivial rebase. */
+    CARRIED_OVER,
+    /** An approval of a different change. */
+    OUTDATED,
+    /** The voter lacks write permission. */
+    NOT_AUTHORIZED;
+
+    public boolean counts() {
+      return this == CURRENT || this == CARRIED_OVER;
+    }
+  }
+
+  public boolean isMergeable() {
+    return blockers.isEmpty();
+  }
+
+  public boolean hasBlocker(MergeBlocker.Kind kind) {
+    return blockers.stream().anyMatch(blocker -> blocker.kind() == kind);
+  }
+}

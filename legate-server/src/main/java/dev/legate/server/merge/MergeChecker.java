@@ -1,0 +1,210 @@
+package dev.legate.server.merge;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.MergeBlocker.Kind;
+import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.federation.Federation;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.diff.DiffService;
+import dev.legate.server.merge.MergeCheck.CountedVote;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Evaluates the merge rules with the inputs that need Git objects or the catalog. */
+public final class MergeChecker {
+  private static final int CACHE_WEIGHT = 50_000;
+
+  private record TrialKey(
+      ObjectId targetId, CommitRange range, boolean singleCommit, boolean codeOwners) {}
+
+  /** The outcome of merging in memory. It depends only on Git objects, so it never expires. */
+  private record Trial(Optional<MergeConflictException> conflict, OwnerRequirements owners) {
+    static final Trial EMPTY = new Trial(Optional.empty(), OwnerRequirements.NONE);
+
+    List<String> listConflictingPaths() {
+      return conflict.map(MergeConflictException::getPaths).orElse(List.of());
+    }
+
+    int computeWeight() {
+      return 1 + listConflictingPaths().size() + owners.pathsByOwners().size();
+    }
+  }
+
+  private final Federation federation;
+  private final ReviewUsers users;
+  private final RevisionRanges ranges;
+  private final DiffService diffs;
+  private final VoteCounter voteCounter;
+  private final Cache<TrialKey, Trial> trials =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_WEIGHT)
+          .weigher((TrialKey _, Trial trial) -> trial.computeWeight())
+          .build();
+
+  public MergeChecker(
+      Federation federation, ReviewUsers users, RevisionRanges ranges, DiffService diffs) {
+    this.federation = federation;
+    this.users = users;
+    this.ranges = ranges;
+    this.diffs = diffs;
+    this.voteCounter = new VoteCounter(users, ranges);
+  }
+
+  /** Checks {@code review} against this site's state, without crossing the link. */
+  public MergeCheck checkMerge(ReviewSnapshot snapshot, Project project, Review review)
+      throws IOException {
+    ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
+    Optional<ObjectId> targetId =
+        snapshot.findBranchTip(review.getTargetBranch()).filter(_ -> Reviews.isOpen(review));
+    Trial trial =
+        targetId.isEmpty() ? Trial.EMPTY : getTrial(snapshot, review, targetId.get(), rule);
+    List<CountedVote> votes = voteCounter.countVotes(snapshot, project, review);
+    List<ReviewUser> approvers = listVoters(votes, Verdict.APPROVE);
+    VoteTally tally =
+        VoteTally.newBuilder()
+            .addAllApprovers(approvers)
+            .addAllObjectors(listVoters(votes, Verdict.REQUEST_CHANGES))
+            .setCodeOwnersChecked(rule.getRequireCodeOwners())
+            .addAllCodeOwnerProblems(
+                trial
+                    .owners()
+                    .listProblems(owner ->
+                        approvers.stream().anyMatch(user -> users.matchesCodeOwner(owner, user))))
+            .build();
+
+    List<MergeBlocker> blockers =
+        new ArrayList<>(MergeRules.listBlockers(snapshot.reviews(), review, tally));
+    List<String> conflictingPaths = List.of();
+    if (targetId.isPresent()) {
+      Optional<MergeBlocker> dependency = findDependencyBlocker(snapshot, review, targetId.get());
+      dependency.ifPresent(blockers::add);
+      // Until its parent merges, a stacked commit is expected not to apply to the target.
+      if (dependency.isEmpty()) {
+        trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
+        conflictingPaths = trial.listConflictingPaths();
+      }
+      findDisconnection(snapshot.reviews(), review)
+          .ifPresent(refusal ->
+              blockers.add(new MergeBlocker(Kind.SITE_DISCONNECTED, refusal.getMessage())));
+    }
+    return new MergeCheck(rule, List.copyOf(blockers), conflictingPaths, votes, tally);
+  }
+
+  /** Returns the votes of {@code review} with their effect, which is cheaper than a whole check. */
+  public List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
+      throws IOException {
+    return voteCounter.countVotes(snapshot, project, review);
+  }
+
+  /** Returns the refusal for a merge whose target or review belongs to an unreachable site. */
+  Optional<Refusal> findDisconnection(ReviewView reviews, Review review) {
+    String targetOwner = reviews.project().leases().getOwner(Reviews.getTargetRef(review));
+    return findDisconnection(targetOwner, "the target " + review.getTargetBranch())
+        .or(() -> findDisconnection(reviews.getOwner(review), "review #" + review.getNumber()));
+  }
+
+  private Optional<Refusal> findDisconnection(String owner, String subject) {
+    if (federation.isConnected(owner)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Refusal.newBuilder()
+            .setCode(Code.SITE_DISCONNECTED)
+            .setOwner(owner)
+            .setSubject(subject)
+            .setMessage(
+                "%s is owned by %s, which is disconnected; merge later or choose \"merge when ready\""
+                    .formatted(subject, owner))
+            .build());
+  }
+
+  private static List<ReviewUser> listVoters(List<CountedVote> votes, Verdict verdict) {
+    return votes.stream()
+        .filter(counted -> counted.validity().counts() && counted.vote().getVerdict() == verdict)
+        .map(counted -> counted.vote().getUser())
+        .toList();
+  }
+
+  /**
+   * Merging is irreversible and the target tip is compared, so the state machine need not recheck.
+   */
+  private static Optional<MergeBlocker> findDependencyBlocker(
+      ReviewSnapshot snapshot, Review review, ObjectId targetId) throws IOException {
+    Revision revision = review.getCurrentRevision();
+    if (revision.getParentReview() == 0) {
+      return Optional.empty();
+    }
+    Review parent = snapshot.reviews().getReview(revision.getParentReview());
+    boolean merged =
+        Stream.concat(Stream.of(parent), snapshot.reviews().listDuplicates(parent).stream())
+            .anyMatch(other -> other.getState() == Review.State.MERGED);
+    if (merged
+        || RevisionRanges.isAncestor(
+            snapshot.reader(), ObjectId.fromString(revision.getParentId()), targetId)) {
+      return Optional.empty();
+    }
+    String remedy = Reviews.isOpen(parent) ? "must merge first" : "is closed; rebase without it";
+    return Optional.of(
+        new MergeBlocker(
+            Kind.DEPENDENCY,
+            "the review depends on #%d, which %s".formatted(parent.getNumber(), remedy)));
+  }
+
+  private Trial getTrial(
+      ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
+      throws IOException {
+    CommitRange range = ranges.getRange(snapshot.reader(), review.getCurrentRevision());
+    TrialKey key =
+        new TrialKey(targetId, range, Reviews.isSingleCommit(review), rule.getRequireCodeOwners());
+    Trial trial = trials.getIfPresent(key);
+    if (trial == null) {
+      trial = runTrial(snapshot, review, key);
+      trials.put(key, trial);
+    }
+    return trial;
+  }
+
+  private Trial runTrial(ReviewSnapshot snapshot, Review review, TrialKey key) throws IOException {
+    Set<String> changedPaths = new TreeSet<>();
+    Optional<MergeConflictException> conflict = Optional.empty();
+    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
+        MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
+      ObjectId treeId = builder.buildTree();
+      // With several merge bases, a merge can change files that the review's diff does not show.
+      if (key.codeOwners()) {
+        changedPaths.addAll(builder.listChangedPaths(treeId));
+      }
+    } catch (MergeConflictException e) {
+      conflict = Optional.of(e);
+    }
+    if (!key.codeOwners()) {
+      return new Trial(conflict, OwnerRequirements.NONE);
+    }
+    changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), key.range()));
+    return new Trial(
+        conflict, OwnerRequirements.find(snapshot.reader(), key.targetId(), changedPaths));
+  }
+}

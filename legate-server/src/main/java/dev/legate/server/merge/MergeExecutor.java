@@ -1,0 +1,240 @@
+package dev.legate.server.merge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.CommitMerge;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.MergeRequest;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.Reviews;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs merges at the site that owns their target.
+ *
+ * <p>The state machine's compare-and-set on the target serializes merges. A merge that loses it is
+ * rebuilt here, so no retry crosses the link. The lock only keeps one node from competing with
+ * itself.
+ */
+public final class MergeExecutor {
+  static final SiteMethod<MergeRequest, CommandResult> METHOD =
+      new SiteMethod<>("merge", MergeRequest.parser(), CommandResult.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(MergeExecutor.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final int LOCK_STRIPE_COUNT = 1024;
+
+  private record Target(long projectId, String branch) {}
+
+  private final ReviewStore store;
+  private final Federation federation;
+  private final Catalog catalog;
+  private final ReviewUsers users;
+  private final MergeChecker checker;
+  private final Striped<Lock> targetLocks = Striped.lock(LOCK_STRIPE_COUNT);
+
+  public MergeExecutor(
+      ReviewStore store,
+      Federation federation,
+      Catalog catalog,
+      ReviewUsers users,
+      MergeChecker checker) {
+    this.store = store;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.users = users;
+    this.checker = checker;
+  }
+
+  /** Lets other sites, and other nodes of this site, ask this node for merges. */
+  public void registerHandler() {
+    federation.register(METHOD, this::executeMerge);
+  }
+
+  @CanIgnoreReturnValue
+  CommandResult executeMerge(String callerSite, long projectId, MergeRequest request) {
+    return new Execution(callerSite, projectId, request).run();
+  }
+
+  /** The state of one request across its attempts. */
+  private final class Execution {
+    private final String callerSite;
+    private final long projectId;
+    private final MergeRequest request;
+    private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    private String scope = "";
+
+    /** The site that gave up {@link #scope} for this merge, or empty. */
+    private String previousOwner;
+
+    Execution(String callerSite, long projectId, MergeRequest request) {
+      this.callerSite = callerSite;
+      this.projectId = projectId;
+      this.request = request;
+      this.previousOwner = request.getLeaseReleased() ? callerSite : "";
+    }
+
+    CommandResult run() {
+      try {
+        return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
+      } catch (RuntimeException e) {
+        returnLease();
+        throw e;
+      }
+    }
+
+    /** Returns the earlier result of a repeated request. A blocked merge recalls no lease. */
+    private Optional<CommandResult> checkAndAcquireLease(ReviewSnapshot snapshot)
+        throws IOException {
+      Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
+      Review review = snapshot.reviews().getReview(request.getNumber());
+      scope = Reviews.getScope(review);
+      String owner = snapshot.reviews().getOwner(review);
+      if (earlier.isEmpty() && !owner.equals(federation.site())) {
+        requireMergeable(snapshot, review);
+        previousOwner = owner;
+        federation.moveLease(projectId, scope, federation.site());
+      }
+      return earlier;
+    }
+
+    private CommandResult mergeUnderLock() {
+      Lock lock = targetLocks.get(new Target(projectId, request.getTargetBranch()));
+      if (Uninterruptibles.tryLockUninterruptibly(
+          lock, Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+        try {
+          do {
+            Optional<CommandResult> result = store.read(projectId, this::attemptMerge);
+            if (result.isPresent()) {
+              return result.get();
+            }
+          } while (System.nanoTime() - deadlineNanos < 0);
+        } finally {
+          lock.unlock();
+        }
+      }
+      throw new RefusedException(
+          Code.OVERLOADED,
+          "other merges kept %s busy for %d seconds; try again"
+              .formatted(request.getTargetBranch(), TIMEOUT.toSeconds()));
+    }
+
+    /** Returns empty if the state changed after {@code snapshot}. */
+    private Optional<CommandResult> attemptMerge(ReviewSnapshot snapshot) throws IOException {
+      Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
+      if (earlier.isPresent()) {
+        return earlier;
+      }
+      Review review = snapshot.reviews().getReview(request.getNumber());
+      MergeCheck check = requireMergeable(snapshot, review);
+      ObjectId oldTip = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
+      try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
+          MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, oldTip)) {
+        ObjectId newTip =
+            builder.buildCommits(
+                request.getOptions(), users.createIdentity(request.getActor().getUserId()));
+        CommitMerge.Builder merge =
+            CommitMerge.newBuilder()
+                .setExpectedVersion(review.getVersion())
+                .setOldTargetId(oldTip.name())
+                .setNewTargetId(newTip.name())
+                .setTally(check.tally())
+                .setDeleteSourceBranch(shouldDeleteSource(review))
+                .setReturnLeaseTo(previousOwner)
+                .setAutoMergeSite(request.getAutoMerge() ? callerSite : "");
+        CommandResult result =
+            federation.execute(
+                Command.newBuilder()
+                    .setProjectId(projectId)
+                    .setRequestId(request.getRequestId())
+                    .setActor(request.getActor())
+                    .setObjects(quarantine.payload(List.of(newTip)))
+                    .setReview(
+                        ReviewCommand.newBuilder().setNumber(review.getNumber()).setMerge(merge))
+                    .build());
+        return result.hasRefusal() && result.getRefusal().getCode() == Code.CONFLICT
+            ? Optional.empty()
+            : Optional.of(requireAccepted(result));
+      } catch (MergeConflictException e) {
+        throw MergeRules.createRefusal(review, List.of(e.toBlocker()));
+      }
+    }
+
+    @CanIgnoreReturnValue
+    private MergeCheck requireMergeable(ReviewSnapshot snapshot, Review review) throws IOException {
+      Project project = catalog.view().requireProject(projectId);
+      // The caller's copy of the catalog may predate a revocation.
+      if (!users.hasPermission(project, request.getActor().getUserId(), Permission.WRITE)) {
+        throw new RefusedException(
+            Code.FORBIDDEN,
+            "%s needs write permission to merge".formatted(request.getActor().getLogin()));
+      }
+      Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
+      if (!review.getTargetBranch().equals(request.getTargetBranch())) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "review #%d now targets %s".formatted(review.getNumber(), review.getTargetBranch()));
+      }
+      MergeCheck check = checker.checkMerge(snapshot, project, review);
+      Optional<Refusal> disconnection = checker.findDisconnection(snapshot.reviews(), review);
+      if (disconnection.isPresent()) {
+        throw new RefusedException(disconnection.get());
+      }
+      MergeRules.requireNoBlockers(review, check.blockers());
+      return check;
+    }
+
+    private boolean shouldDeleteSource(Review review) {
+      MergeOptions options = request.getOptions();
+      return (options.hasDeleteSourceBranch()
+              ? options.getDeleteSourceBranch()
+              : review.getDeleteSourceBranch())
+          && !review
+              .getSourceBranch()
+              .equals(catalog.view().requireProject(projectId).getDefaultBranch());
+    }
+
+    private void returnLease() {
+      if (previousOwner.isEmpty() || scope.isEmpty()) {
+        return;
+      }
+      try {
+        federation.moveLease(projectId, scope, previousOwner);
+      } catch (RefusedException | OutcomeUnknownException e) {
+        logger.warn(
+            "A failed merge did not return its lease: projectId={}, scope={}, site={}",
+            projectId,
+            scope,
+            previousOwner,
+            e);
+      }
+    }
+  }
+}

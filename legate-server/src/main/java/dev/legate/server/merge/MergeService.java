@@ -1,0 +1,250 @@
+package dev.legate.server.merge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.CancelAutoMerge;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.MergeRequest;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.Reviews;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Merges reviews from any site. A merge from the review's own replica takes one round trip. */
+public final class MergeService {
+  private static final Logger logger = LoggerFactory.getLogger(MergeService.class);
+
+  private final ReviewStore store;
+  private final Federation federation;
+  private final MergeChecker checker;
+  private final MergeExecutor executor;
+  private final MeterRegistry meters;
+
+  /**
+   * The outcome of merging a stack.
+   *
+   * @param merged the reviews that were merged, in order, never empty
+   * @param failure why the next review was not, or empty if all were
+   */
+  public record StackResult(List<Review> merged, Optional<Refusal> failure) {}
+
+  /** Where a request goes, and the lease to send along with it. */
+  private record Plan(String targetOwner, MergeRequest request, String scope) {}
+
+  public MergeService(
+      ReviewStore store,
+      Federation federation,
+      MergeChecker checker,
+      MergeExecutor executor,
+      MeterRegistry meters) {
+    this.store = store;
+    this.federation = federation;
+    this.checker = checker;
+    this.executor = executor;
+    this.meters = meters;
+  }
+
+  /**
+   * Merges the review, and returns it once this site has applied the merge.
+   *
+   * @throws RefusedException with a refusal that {@link MergeRules#isBlocked} recognizes if a rule
+   *     is not met
+   */
+  @CanIgnoreReturnValue
+  public Review mergeReview(
+      ProjectAccess access, int number, MergeOptions options, String requestId) {
+    access.require(Permission.WRITE);
+    checkMessages(options);
+    return submitMerge(
+        access.project(),
+        MergeRequest.newBuilder()
+            .setNumber(number)
+            .setOptions(options)
+            .setActor(access.toActor())
+            .setRequestId(requestId)
+            .build());
+  }
+
+  /** Merges the open reviews below this one and then the review, stopping at the first refusal. */
+  @CanIgnoreReturnValue
+  public StackResult mergeStack(
+      ProjectAccess access, int number, MergeOptions options, String requestId) {
+    List<Review> dependencies =
+        store.read(
+            access.projectId(),
+            snapshot -> {
+              Review review = snapshot.reviews().getReview(number);
+              Reviews.requireHead(review, options.getExpectedHeadId());
+              return snapshot.reviews().listOpenDependencies(review);
+            });
+    List<Review> merged = new ArrayList<>();
+    try {
+      for (Review dependency : dependencies) {
+        MergeOptions dependencyOptions =
+            MergeOptions.newBuilder()
+                .setMethod(options.getMethod())
+                .setExpectedHeadId(Reviews.getHeadId(dependency))
+                .build();
+        merged.add(
+            mergeReview(
+                access,
+                dependency.getNumber(),
+                dependencyOptions,
+                requestId + "/" + dependency.getNumber()));
+      }
+      merged.add(mergeReview(access, number, options, requestId));
+      return new StackResult(merged, Optional.empty());
+    } catch (RefusedException e) {
+      if (merged.isEmpty()) {
+        throw e;
+      }
+      return new StackResult(merged, Optional.of(e.getRefusal()));
+    }
+  }
+
+  /** Merges the current revision as soon as the rules hold. Works at any site during a cut. */
+  public void enableAutoMerge(
+      ProjectAccess access, int number, MergeOptions options, String requestId) {
+    access.require(Permission.WRITE);
+    checkMessages(options);
+    store.execute(
+        access,
+        ReviewCommand.newBuilder().setNumber(number).setEnableAutoMerge(options),
+        requestId);
+  }
+
+  /** Cancels the requests of all sites, unreachable ones first, so that a refusal has no effect. */
+  public void cancelAutoMerge(ProjectAccess access, int number, String requestId) {
+    access.require(Permission.WRITE);
+    store
+        .read(
+            access.projectId(),
+            snapshot -> snapshot.reviews().listAutoMerges(snapshot.reviews().getReview(number)))
+        .stream()
+        .map(AutoMerge::getStamp)
+        .sorted(Comparator.comparing(stamp -> federation.isConnected(stamp.getSite())))
+        .forEachOrdered(stamp ->
+            store.execute(
+                access,
+                ReviewCommand.newBuilder()
+                    .setNumber(number)
+                    .setCancelAutoMerge(CancelAutoMerge.newBuilder().setStamp(stamp)),
+                requestId + "/" + stamp.getSite()));
+  }
+
+  @CanIgnoreReturnValue
+  Review submitMerge(Project project, MergeRequest request) {
+    long projectId = project.getId();
+    Timer.Sample sample = Timer.start(meters);
+    String outcome = "failed";
+    try {
+      store
+          .read(projectId, snapshot -> planMerge(snapshot, project, request))
+          .ifPresent(plan -> sendRequest(projectId, plan));
+      outcome = "merged";
+    } catch (RefusedException e) {
+      outcome = "refused";
+      throw e;
+    } finally {
+      sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));
+    }
+    return store.readResult(
+        projectId,
+        snapshot -> {
+          Review merged = snapshot.reviews().getReview(request.getNumber());
+          retargetStackedReviews(snapshot, merged, request.getActor());
+          return merged;
+        });
+  }
+
+  /** Returns empty for a repeat of a request that has already merged. */
+  private Optional<Plan> planMerge(ReviewSnapshot snapshot, Project project, MergeRequest request)
+      throws IOException {
+    if (snapshot.project().log().findResult(request.getRequestId()).isPresent()) {
+      return Optional.empty();
+    }
+    Review review = snapshot.reviews().getReview(request.getNumber());
+    Optional<Refusal> disconnection = checker.findDisconnection(snapshot.reviews(), review);
+    if (disconnection.isPresent()) {
+      throw new RefusedException(disconnection.get());
+    }
+    MergeRequest.Builder planned = request.toBuilder().setTargetBranch(review.getTargetBranch());
+    // A revision that this site has not seen yet is not the one that the user means.
+    if (request.getOptions().getExpectedHeadId().isEmpty()) {
+      planned.getOptionsBuilder().setExpectedHeadId(Reviews.getHeadId(review));
+    }
+    String targetOwner = snapshot.project().leases().getOwner(Reviews.getTargetRef(review));
+    if (!targetOwner.equals(federation.site())
+        && snapshot.reviews().getOwner(review).equals(federation.site())) {
+      Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
+      // A merge that looks blocked here still goes to the target's owner, which may know more
+      // statuses, but it keeps the lease out of the way of a cut.
+      planned.setLeaseReleased(checker.checkMerge(snapshot, project, review).isMergeable());
+    }
+    return Optional.of(new Plan(targetOwner, planned.build(), Reviews.getScope(review)));
+  }
+
+  private void sendRequest(long projectId, Plan plan) {
+    if (plan.targetOwner().equals(federation.site())) {
+      executor.executeMerge(federation.site(), projectId, plan.request());
+      return;
+    }
+    if (plan.request().getLeaseReleased()) {
+      federation.moveLease(projectId, plan.scope(), plan.targetOwner());
+    }
+    requireAccepted(
+        federation.call(plan.targetOwner(), projectId, MergeExecutor.METHOD, plan.request()));
+  }
+
+  /** Moves the reviews that targeted a merged and deleted branch to that branch's own target. */
+  private void retargetStackedReviews(ReviewSnapshot snapshot, Review merged, Actor actor) {
+    if (!merged.getDetached() || snapshot.findBranchTip(merged.getSourceBranch()).isPresent()) {
+      return;
+    }
+    for (Review stacked : snapshot.reviews().listOpenByTarget(merged.getSourceBranch())) {
+      ReviewCommand.Builder retarget =
+          ReviewCommand.newBuilder()
+              .setNumber(stacked.getNumber())
+              .setEdit(ReviewEdit.newBuilder().setTargetBranch(merged.getTargetBranch()));
+      try {
+        requireAccepted(
+            federation.execute(
+                Command.newBuilder()
+                    .setProjectId(snapshot.project().projectId())
+                    .setActor(actor)
+                    .setReview(retarget)
+                    .build()));
+      } catch (RefusedException | OutcomeUnknownException e) {
+        // The merge stands. The stacked review reports its missing target until it is retargeted.
+        logger.info("Review {} was not retargeted: {}", stacked.getNumber(), e.getMessage());
+      }
+    }
+  }
+
+  private static void checkMessages(MergeOptions options) {
+    ReviewLimits.checkCommitMessage(options.getCommitTitle() + options.getCommitMessage());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.legate.server.merge;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.merge.MergeCheck.CountedVote;
+import dev.legate.server.merge.MergeCheck.Validity;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Decides which votes of a review hold for its current revision. */
+final class VoteCounter {
+  private static final int CACHE_SIZE = 20_000;
+
+  private record RangePair(CommitRange approved, CommitRange current) {}
+
+  private final ReviewUsers users;
+  private final RevisionRanges ranges;
+  private final Cache<RangePair, Boolean> trivialRebases =
+      Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
+
+  VoteCounter(ReviewUsers users, RevisionRanges ranges) {
+    this.users = users;
+    this.ranges = ranges;
+  }
+
+  List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
+      throws IOException {
+    List<CountedVote> votes = new ArrayList<>();
+    for (Vote vote : review.getVotesList()) {
+      votes.add(new CountedVote(vote, classifyVote(snapshot, project, review, vote)));
+    }
+    return votes;
+  }
+
+  private Validity classifyVote(ReviewSnapshot snapshot, Project project, Review review, Vote vote)
+      throws IOException {
+    if (!users.hasPermission(project, vote.getUser().getId(), Permission.WRITE)) {
+      return Validity.NOT_AUTHORIZED;
+    }
+    Revision current = review.getCurrentRevision();
+    if (vote.getVerdict() != Verdict.APPROVE || vote.getRevision() == current.getNumber()) {
+      return Validity.CURRENT;
+    }
+    Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
+    if (!hasSameDestination(snapshot.reviews(), approved, current)) {
+      return Validity.OUTDATED;
+    }
+    RangePair pair =
+        new RangePair(
+            ranges.getRange(snapshot.reader(), approved),
+            ranges.getRange(snapshot.reader(), current));
+    Boolean trivial = trivialRebases.getIfPresent(pair);
+    if (trivial == null) {
+      trivial = isTrivialRebase(snapshot, pair);
+      trivialRebases.put(pair, trivial);
+    }
+    return trivial ? Validity.CARRIED_OVER : Validity.OUTDATED;
+  }
+
+  /** An approval holds for its target, and for the branch into which that target was merged. */
+  private static boolean hasSameDestination(
+      ReviewView reviews, Revision approved, Revision current) {
+    return approved.getTargetBranch().equals(current.getTargetBranch())
+        || reviews.listByHead(approved.getTargetTipId()).stream()
+            .anyMatch(parent ->
+                parent.getState() == Review.State.MERGED
+                    && parent.getSourceBranch().equals(approved.getTargetBranch())
+                    && parent.getTargetBranch().equals(current.getTargetBranch()));
+  }
+
+  /**
+   * Replays the approved change on the current base and compares trees. Equal patch IDs would not
+   * do: they also match when a hunk has moved to another part of the file with the same context.
+   */
+  private static boolean isTrivialRebase(ReviewSnapshot snapshot, RangePair pair)
+      throws IOException {
+    ObjectId approvedBase = pair.approved().base();
+    ObjectId currentBase = pair.current().base();
+    if (approvedBase == null || currentBase == null) {
+      return false;
+    }
+    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
+        RevWalk walk = new RevWalk(snapshot.reader())) {
+      return new TreeMerger(scratch.inserter())
+          .applyChange(approvedBase, pair.approved().head(), currentBase)
+          .equals(walk.parseCommit(pair.current().head()).getTree());
+    } catch (MergeConflictException e) {
+      return false;
+    }
+  }
+}

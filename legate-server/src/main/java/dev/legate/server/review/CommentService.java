@@ -1,0 +1,171 @@
+package dev.legate.server.review;
+
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.EditComment;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.server.auth.ProjectAccess;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Publishes and edits comments and votes. All but a vote work at any site during a cut. */
+public final class CommentService {
+  private final ReviewStore store;
+  private final ReviewUsers users;
+  private final CommentAnchors anchors;
+  private final DraftService drafts;
+
+  public CommentService(
+      ReviewStore store, ReviewUsers users, CommentAnchors anchors, DraftService drafts) {
+    this.store = store;
+    this.users = users;
+    this.anchors = anchors;
+    this.drafts = drafts;
+  }
+
+  /**
+   * Publishes all of {@code batch} or none of it. A vote that cannot reach the review's owner is
+   * refused and kept, with its comments, as the user's draft.
+   *
+   * @return the new comments, the summary or general comment first
+   */
+  @CanIgnoreReturnValue
+  public List<Comment> publishComments(
+      ProjectAccess access, int number, PublishComments batch, String requestId) {
+    PublishComments prepared =
+        store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch));
+    boolean votes = prepared.getVerdict() != Verdict.NO_VERDICT;
+    CommandResult result;
+    try {
+      result =
+          store.execute(
+              access, ReviewCommand.newBuilder().setNumber(number).setPublish(prepared), requestId);
+    } catch (RefusedException e) {
+      if (!votes || e.getCode() != Code.SITE_DISCONNECTED) {
+        throw e;
+      }
+      drafts.keepRefused(access, number, prepared);
+      throw new RefusedException(
+          e.getRefusal().toBuilder()
+              .setMessage(e.getMessage() + "; the vote was saved as your draft")
+              .build());
+    }
+    if (votes || prepared.getSummary()) {
+      drafts.removePublished(access, number, prepared);
+    }
+    return store.readResult(
+        access.projectId(),
+        snapshot ->
+            result.getReviews(0).getCreatedIdsList().stream()
+                .map(id -> snapshot.reviews().findComment(id).orElseThrow())
+                .toList());
+  }
+
+  /**
+   * Publishes the user's draft comments with a summary.
+   *
+   * @param revision the revision that the user reviewed, or 0 for the current one
+   */
+  @CanIgnoreReturnValue
+  public List<Comment> publishDraft(
+      ProjectAccess access,
+      int number,
+      String body,
+      Verdict verdict,
+      int revision,
+      String requestId) {
+    ReviewDraft draft =
+        store.read(
+            access.projectId(),
+            snapshot -> DraftService.getDraft(snapshot.project(), number, access.principal().id()));
+    PublishComments batch =
+        PublishComments.newBuilder()
+            .setSummary(true)
+            .setBody(body)
+            .setVerdict(verdict)
+            .setRevision(revision)
+            .addAllComments(draft.getCommentsList())
+            .build();
+    // Draft IDs are random, so this ID makes a second submission of the same draft a no-op.
+    String batchId =
+        draft.getCommentsCount() == 0
+            ? requestId
+            : Hashing.sha256().hashBytes(batch.toByteArray()).toString();
+    return publishComments(access, number, batch, batchId);
+  }
+
+  @CanIgnoreReturnValue
+  public Comment editComment(ProjectAccess access, long commentId, String body, String requestId) {
+    EditComment.Builder edit = EditComment.newBuilder().setCommentId(commentId).setBody(body);
+    store.execute(access, createCommand(access, commentId).setEditComment(edit), requestId);
+    return store.readResult(
+        access.projectId(), snapshot -> snapshot.reviews().findComment(commentId).orElseThrow());
+  }
+
+  public void deleteComment(ProjectAccess access, long commentId, String requestId) {
+    store.execute(
+        access, createCommand(access, commentId).setDeleteCommentId(commentId), requestId);
+  }
+
+  /** Resolves or reopens the thread that has the comment {@code commentId}. */
+  public void resolveThread(
+      ProjectAccess access, int number, long commentId, boolean resolved, String requestId) {
+    ThreadResolution.Builder resolution =
+        ThreadResolution.newBuilder().setThreadId(commentId).setResolved(resolved);
+    store.execute(
+        access,
+        ReviewCommand.newBuilder().setNumber(number).setResolveThread(resolution),
+        requestId);
+  }
+
+  private PublishComments prepareBatch(
+      ReviewSnapshot snapshot, ProjectAccess access, int number, PublishComments batch)
+      throws IOException {
+    ReviewLimits.checkCount(
+        "comments in one batch", batch.getCommentsCount(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
+    Review review = snapshot.reviews().getReview(number);
+    // The owner may already have a later revision, which this user has not seen.
+    int revision = snapshot.reviews().getRevision(review, batch.getRevision()).getNumber();
+    PublishComments.Builder prepared = batch.toBuilder().setRevision(revision);
+    for (NewComment.Builder comment : prepared.getCommentsBuilderList()) {
+      if (comment.getReplyToId() == 0) {
+        CommentAnchor anchor =
+            CommentAnchor.newBuilder().setRevision(revision).mergeFrom(comment.getAnchor()).build();
+        comment.setAnchor(anchors.validateAnchor(snapshot, review, anchor));
+      }
+    }
+    Stream<String> bodies =
+        Stream.concat(
+            Stream.of(batch.getBody()), batch.getCommentsList().stream().map(NewComment::getBody));
+    return prepared
+        .clearMentionedUsers()
+        .addAllMentionedUsers(users.listMentioned(access.project(), bodies))
+        .build();
+  }
+
+  /** Accepts a deleted comment, so that a repeated request reaches its deduplication. */
+  private ReviewCommand.Builder createCommand(ProjectAccess access, long commentId) {
+    Comment comment =
+        store.read(
+            access.projectId(),
+            snapshot ->
+                snapshot
+                    .reviews()
+                    .findComment(commentId)
+                    .orElseGet(() -> snapshot.reviews().getComment(commentId)));
+    return ReviewCommand.newBuilder().setNumber(comment.getReviewNumber());
+  }
+}

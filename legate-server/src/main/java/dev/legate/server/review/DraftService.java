@@ -1,0 +1,206 @@
+package dev.legate.server.review;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.server.auth.ProjectAccess;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps each user's unpublished comments and vote. Drafts are private and never leave the site. */
+public final class DraftService {
+  private static final Logger logger = LoggerFactory.getLogger(DraftService.class);
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  /** The largest integer that JavaScript represents exactly. */
+  private static final long MAX_DRAFT_ID = 1L << 53;
+
+  private final ReviewStore store;
+  private final CommentAnchors anchors;
+
+  public DraftService(ReviewStore store, CommentAnchors anchors) {
+    this.store = store;
+    this.anchors = anchors;
+  }
+
+  /** Returns the user's draft, which is empty if they have none. */
+  public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
+    try {
+      return ReviewDraft.parseFrom(
+          project.local().find(formatKey(number, userId)).orElse(ByteString.EMPTY));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds {@code comment} to the user's draft, and returns it with its draft ID. */
+  @CanIgnoreReturnValue
+  public NewComment addComment(ProjectAccess access, int number, NewComment comment) {
+    checkBody(comment.getBody());
+    NewComment saved =
+        store.read(
+            access.projectId(),
+            snapshot -> {
+              Review review = snapshot.reviews().getReview(number);
+              CommentAnchor anchor =
+                  comment.getReplyToId() == 0
+                      ? anchors.validateAnchor(snapshot, review, comment.getAnchor())
+                      : snapshot
+                          .reviews()
+                          .getThreadMember(number, comment.getReplyToId())
+                          .getAnchor();
+              return assignId(comment.toBuilder().setAnchor(anchor).build());
+            });
+    updateDraft(access, number, draft -> draft.addComments(saved));
+    return saved;
+  }
+
+  public void editComment(ProjectAccess access, int number, long draftId, String body) {
+    checkBody(body);
+    updateDraft(
+        access, number, draft -> draft.getCommentsBuilder(findIndex(draft, draftId)).setBody(body));
+  }
+
+  public void deleteComment(ProjectAccess access, int number, long draftId) {
+    updateDraft(access, number, draft -> draft.removeComments(findIndex(draft, draftId)));
+  }
+
+  public void discardDraft(ProjectAccess access, int number) {
+    updateDraft(access, number, ReviewDraft.Builder::clear);
+  }
+
+  /** Saves a vote that its review's owner could not be asked for, with its comments. */
+  void keepRefused(ProjectAccess access, int number, PublishComments batch) {
+    updateDraft(
+        access,
+        number,
+        draft -> {
+          draft
+              .setBody(batch.getBody())
+              .setVerdict(batch.getVerdict())
+              .setRevision(batch.getRevision());
+          subtractComments(batch.getCommentsList(), draft.getCommentsList())
+              .forEach(comment -> draft.addComments(assignId(comment)));
+        });
+  }
+
+  /** Removes what {@code batch} published, and keeps what the user has drafted besides. */
+  void removePublished(ProjectAccess access, int number, PublishComments batch) {
+    try {
+      updateDraft(
+          access,
+          number,
+          draft -> {
+            List<NewComment> remaining =
+                subtractComments(draft.getCommentsList(), batch.getCommentsList());
+            if (batch.getVerdict() != Verdict.NO_VERDICT) {
+              draft.clear();
+            } else if (batch.getBody().equals(draft.getBody())) {
+              draft.clearBody();
+            }
+            draft.clearComments().addAllComments(remaining);
+          });
+    } catch (RefusedException | OutcomeUnknownException e) {
+      // The comments are published, so the request must not be reported as refused.
+      logger.warn(
+          "A published draft was not removed: projectId={}, number={}",
+          access.projectId(),
+          number,
+          e);
+    }
+  }
+
+  private void updateDraft(ProjectAccess access, int number, Consumer<ReviewDraft.Builder> update) {
+    long userId = access.principal().id();
+    for (int attempt = 1; ; attempt++) {
+      ReviewDraft previous =
+          store.read(access.projectId(), snapshot -> getDraft(snapshot.project(), number, userId));
+      ReviewDraft.Builder next = previous.toBuilder();
+      update.accept(next);
+      try {
+        replaceDraft(access, formatKey(number, userId), previous, next.build());
+        return;
+      } catch (RefusedException e) {
+        if (e.getCode() != Code.CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void replaceDraft(
+      ProjectAccess access, String key, ReviewDraft previous, ReviewDraft next) {
+    if (next.equals(previous)) {
+      return;
+    }
+    ReviewLimits.checkCount(
+        "comments in one draft", next.getCommentsCount(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
+    ReviewLimits.checkCount(
+        "bytes in one draft", next.getSerializedSize(), ReviewLimits.MAX_BATCH_BYTES);
+    LocalMutation.Builder mutation =
+        LocalMutation.newBuilder().setKey(key).setExpectedValue(previous.toByteString());
+    if (next.getSerializedSize() > 0) {
+      mutation.setValue(next.toByteString());
+    }
+    store.execute(
+        access,
+        access.newCommand("").setLocalWrite(LocalWrite.newBuilder().addMutations(mutation)));
+  }
+
+  /** Returns those of {@code comments} that are not in {@code others}, whatever their draft IDs. */
+  private static List<NewComment> subtractComments(
+      List<NewComment> comments, List<NewComment> others) {
+    Set<NewComment> excluded =
+        others.stream().map(DraftService::clearId).collect(Collectors.toSet());
+    return comments.stream().filter(comment -> !excluded.contains(clearId(comment))).toList();
+  }
+
+  private static NewComment clearId(NewComment comment) {
+    return comment.toBuilder().clearDraftId().build();
+  }
+
+  private static NewComment assignId(NewComment comment) {
+    return comment.toBuilder()
+        .setDraftId(ThreadLocalRandom.current().nextLong(1, MAX_DRAFT_ID))
+        .build();
+  }
+
+  private static int findIndex(ReviewDraft.Builder draft, long draftId) {
+    int index =
+        Iterables.indexOf(draft.getCommentsList(), comment -> comment.getDraftId() == draftId);
+    if (index < 0) {
+      throw new RefusedException(
+          Code.NOT_FOUND, "draft comment %d does not exist".formatted(draftId));
+    }
+    return index;
+  }
+
+  private static void checkBody(String body) {
+    ReviewLimits.checkNotBlank("comment", body);
+    ReviewLimits.checkBody("comment", body);
+  }
+
+  private static String formatKey(int number, long userId) {
+    return "review-draft/" + userId + "/" + number;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.legate.server.review;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.Comparator;
+import java.util.List;
+
+/** Replaces the inclusive range of lines from {@code startLine} to {@code endLine}, from 1. */
+record LineReplacement(int startLine, int endLine, List<String> lines) {
+  private static final String BYTE_ORDER_MARK = toRawBytes("\uFEFF");
+  private static final Splitter AFTER_LINE_FEEDS = Splitter.onPattern("(?<=\n)").omitEmptyStrings();
+
+  /**
+   * Returns {@code content} with all {@code replacements}. New lines are UTF-8 and take the file's
+   * line ending; every other byte stays, as do a byte-order mark and a missing final line ending.
+   */
+  static byte[] applyAll(byte[] content, List<LineReplacement> replacements) {
+    // ISO 8859-1 maps each byte to one character and back, whatever the file's encoding.
+    String text = new String(content, ISO_8859_1);
+    String prefix = text.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK : "";
+    List<String> oldLines = AFTER_LINE_FEEDS.splitToList(text.substring(prefix.length()));
+    StringBuilder result = new StringBuilder();
+    int nextIndex = 0;
+    for (LineReplacement replacement :
+        replacements.stream()
+            .sorted(Comparator.comparingInt(LineReplacement::startLine))
+            .toList()) {
+      if (replacement.startLine() <= nextIndex) {
+        throw new RefusedException(
+            Code.INVALID,
+            "two suggestions change line %d; apply only one".formatted(replacement.startLine()));
+      }
+      oldLines.subList(nextIndex, replacement.startLine() - 1).forEach(result::append);
+      result.append(replacement.formatLines(oldLines));
+      nextIndex = Math.min(replacement.endLine(), oldLines.size());
+    }
+    oldLines.subList(nextIndex, oldLines.size()).forEach(result::append);
+    return (result.indexOf(prefix) == 0 ? result.toString() : prefix + result).getBytes(ISO_8859_1);
+  }
+
+  private String formatLines(List<String> oldLines) {
+    if (lines.isEmpty()) {
+      return "";
+    }
+    String lastEnding = endLine > oldLines.size() ? "" : getLineEnding(oldLines.get(endLine - 1));
+    String ending =
+        lastEnding.isEmpty() && endLine > 1 ? getLineEnding(oldLines.get(endLine - 2)) : lastEnding;
+    return toRawBytes(String.join(ending.isEmpty() ? "\n" : ending, lines)) + lastEnding;
+  }
+
+  private static String getLineEnding(String line) {
+    if (line.endsWith("\r\n")) {
+      return "\r\n";
+    }
+    return line.endsWith("\n") ? "\n" : "";
+  }
+
+  private static String toRawBytes(String text) {
+    return new String(text.getBytes(UTF_8), ISO_8859_1);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.legate.server.review;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.CreateReview;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.UploadedCommit;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import java.io.IOException;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Opens and edits reviews. Each write runs at the review's owner, except for the attention set. */
+public final class ReviewService {
+  private final ReviewStore store;
+  private final ReviewUsers users;
+
+  public ReviewService(ReviewStore store, ReviewUsers users) {
+    this.store = store;
+    this.users = users;
+  }
+
+  /**
+   * Opens a review of {@code sourceBranch}. The target defaults to the project's default branch,
+   * and the title and the description to the message of the branch's last commit.
+   */
+  public Review createReview(
+      ProjectAccess access, String sourceBranch, ReviewEdit properties, String requestId) {
+    access.require(Permission.WRITE);
+    String targetBranch =
+        properties.hasTargetBranch()
+            ? properties.getTargetBranch()
+            : access.project().getDefaultBranch();
+    CommandResult result =
+        store.read(
+            access.projectId(),
+            snapshot -> {
+              Optional<CommandResult> earlier = snapshot.project().log().findResult(requestId);
+              if (earlier.isPresent()) {
+                return earlier.get();
+              }
+              UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
+              ReviewEdit.Builder defaults = ReviewEdit.newBuilder().setTargetBranch(targetBranch);
+              if (!properties.hasTitle()) {
+                defaults.setTitle(tip.getSubject()).setDescription(tip.getBody());
+              }
+              CreateReview.Builder create =
+                  CreateReview.newBuilder()
+                      .setSourceBranch(sourceBranch)
+                      .setProperties(defaults.mergeFrom(properties));
+              return store.execute(access, ReviewCommand.newBuilder().setCreate(create), requestId);
+            });
+    return store.readResult(
+        access.projectId(),
+        snapshot -> snapshot.reviews().getReview(result.getReviews(0).getNumber()));
+  }
+
+  /** Applies {@code edit}. Reviewers in it come from {@link ReviewUsers}. */
+  @CanIgnoreReturnValue
+  public Review editReview(ProjectAccess access, int number, ReviewEdit edit, String requestId) {
+    requireAuthorOrWriter(access, number);
+    if (edit.getDismissedVoterId() != 0) {
+      access.require(Permission.ADMIN);
+    }
+    store.execute(access, ReviewCommand.newBuilder().setNumber(number).setEdit(edit), requestId);
+    return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
+  }
+
+  /** Adds the user {@code login} to the attention set, or removes them from it. */
+  public void setAttention(
+      ProjectAccess access, int number, String login, boolean required, String requestId) {
+    ReviewUser user =
+        required ? users.requireReader(access.project(), login) : users.requireUser(login);
+    if (user.getId() != access.principal().id()) {
+      requireAuthorOrWriter(access, number);
+    }
+    Attention.Builder attention = Attention.newBuilder().setUser(user).setRequired(required);
+    store.execute(
+        access, ReviewCommand.newBuilder().setNumber(number).setSetAttention(attention), requestId);
+  }
+
+  private static UploadedCommit readNewTip(
+      ReviewSnapshot snapshot, String sourceBranch, String targetBranch) throws IOException {
+    ObjectId sourceTip = requireBranch(snapshot, "source", sourceBranch);
+    if (RevisionRanges.isAncestor(
+        snapshot.reader(), sourceTip, requireBranch(snapshot, "target", targetBranch))) {
+      throw new RefusedException(
+          Code.INVALID, "%s has no commits that %s lacks".formatted(sourceBranch, targetBranch));
+    }
+    return UploadedCommits.readTip(snapshot.reader(), sourceTip);
+  }
+
+  private static ObjectId requireBranch(ReviewSnapshot snapshot, String role, String branch) {
+    return snapshot
+        .findBranchTip(branch)
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.INVALID, "the %s branch %s does not exist".formatted(role, branch)));
+  }
+
+  private void requireAuthorOrWriter(ProjectAccess access, int number) {
+    if (!access.has(Permission.WRITE)
+        && store.getReview(access, number).getAuthor().getId() != access.principal().id()) {
+      access.require(Permission.WRITE);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.legate.server.review;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.storage.ProjectObjects;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.jspecify.annotations.Nullable;
+
+/** A project's reviews and Git objects at one commit of its shard. Not thread-safe. */
+public final class ReviewSnapshot implements AutoCloseable {
+  private final ReviewView reviews;
+  private final ProjectObjects objects;
+  private @Nullable ObjectReader reader;
+
+  /** Borrows {@code handle}, which the caller closes after this snapshot. */
+  public ReviewSnapshot(ProjectHandle handle) {
+    this.reviews = new ReviewView(handle.view());
+    this.objects = handle.objects();
+  }
+
+  public ReviewView reviews() {
+    return reviews;
+  }
+
+  public ProjectView project() {
+    return reviews.project();
+  }
+
+  public ProjectObjects objects() {
+    return objects;
+  }
+
+  public ObjectReader reader() {
+    if (reader == null) {
+      reader = objects.newReader();
+    }
+    return reader;
+  }
+
+  /** Returns the tip of {@code branch}, a name without {@code refs/heads/}. */
+  public Optional<ObjectId> findBranchTip(String branch) {
+    return project()
+        .refs()
+        .find(RefNames.BRANCH_PREFIX + branch)
+        .map(ref -> ObjectId.fromString(ref.getObjectId()));
+  }
+
+  @Override
+  public void close() {
+    if (reader != null) {
+      reader.close();
+    }
+  }
+}

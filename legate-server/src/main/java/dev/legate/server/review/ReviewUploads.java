@@ -1,0 +1,141 @@
+package dev.legate.server.review;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewResult;
+import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.ref.RefNames;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.ProjectAccess;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+
+/** Turns a pushed ref and its options into a {@link ReviewUpload}, and results into Git output. */
+public final class ReviewUploads {
+  private final Federation federation;
+  private final ReviewUsers users;
+
+  public ReviewUploads(Federation federation, ReviewUsers users) {
+    this.federation = federation;
+    this.users = users;
+  }
+
+  /**
+   * Returns what a ref update that is not a deletion asks of reviews. A plain push returns empty
+   * without reading an object; the state machine still adds a revision to the branch's reviews.
+   *
+   * @param reader reads the pushed objects and the project's store
+   * @throws RefusedException if an option, the target or a commit is invalid
+   */
+  public Optional<ReviewUpload> prepareUpload(
+      ProjectAccess access,
+      ProjectView view,
+      ObjectReader reader,
+      String refName,
+      ObjectId newId,
+      List<String> pushOptions)
+      throws IOException {
+    UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
+    if (RefNames.isUpload(refName)) {
+      return Optional.of(prepareStack(view, reader, refName, newId, options, pushOptions));
+    }
+    if (!RefNames.isBranch(refName)) {
+      return Optional.empty();
+    }
+    options.parsePushOptions(pushOptions, /* prefixRequired= */ true);
+    ReviewUpload.Builder upload = options.toUpload();
+    if (upload.getCreate()) {
+      upload
+          .setTargetBranch(access.project().getDefaultBranch())
+          .addCommits(UploadedCommits.readTip(reader, newId));
+    }
+    return Optional.of(upload.build())
+        .filter(built -> !built.equals(ReviewUpload.getDefaultInstance()));
+  }
+
+  /** Returns one line of push output for each review, which ends in the review's URL. */
+  public static List<String> describeResults(List<ReviewResult> results, String projectUrl) {
+    return results.stream()
+        .map(result ->
+            "Review #%d %s%s: %s %s/pull/%d"
+                .formatted(
+                    result.getNumber(),
+                    describeOutcome(result),
+                    result.getDraft() ? " (draft)" : "",
+                    Ascii.truncate(result.getTitle(), 60, "..."),
+                    projectUrl,
+                    result.getNumber()))
+        .toList();
+  }
+
+  private ReviewUpload prepareStack(
+      ProjectView view,
+      ObjectReader reader,
+      String refName,
+      ObjectId newId,
+      UploadOptions options,
+      List<String> pushOptions)
+      throws IOException {
+    List<String> parts =
+        Splitter.on('%').limit(2).splitToList(refName.substring(RefNames.UPLOAD_PREFIX.length()));
+    String targetAndTopic = RefNames.BRANCH_PREFIX + RefNames.shortenBranch(parts.getFirst());
+    RefState target = findTarget(view, targetAndTopic);
+    if (!target.getName().equals(targetAndTopic)) {
+      options.setTopic(targetAndTopic.substring(target.getName().length() + 1));
+    }
+    if (parts.size() > 1) {
+      options.parseRefSuffix(parts.getLast());
+    }
+    options.parsePushOptions(pushOptions, /* prefixRequired= */ false);
+
+    ReviewUpload.Builder upload =
+        options.toUpload().setTargetBranch(RefNames.shortenBranch(target.getName()));
+    ReviewEdit edit = upload.getEdit();
+    if (edit.hasTargetBranch() && !edit.getTargetBranch().equals(upload.getTargetBranch())) {
+      throw new RefusedException(
+          Code.INVALID,
+          "the option target=%s contradicts %s".formatted(edit.getTargetBranch(), refName));
+    }
+    return upload
+        .addAllCommits(
+            UploadedCommits.readStack(reader, newId, ObjectId.fromString(target.getObjectId())))
+        .addAllUnreachableSites(
+            federation.sites().stream().filter(site -> !federation.isConnected(site)).toList())
+        .build();
+  }
+
+  /** At most one prefix of {@code targetAndTopic} is a branch, because x and x/y cannot coexist. */
+  private static RefState findTarget(ProjectView view, String targetAndTopic) {
+    return RefNames.listSelfAndAncestors(targetAndTopic).stream()
+        .flatMap(name -> view.refs().find(name).stream())
+        .findFirst()
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.INVALID,
+                "the target branch %s does not exist"
+                    .formatted(RefNames.shortenBranch(targetAndTopic))));
+  }
+
+  private static String describeOutcome(ReviewResult result) {
+    return switch (result.getOutcome()) {
+      case CREATED ->
+          result.getDuplicateOf() == 0
+              ? "created"
+              : "created as a duplicate of #%d, whose site is disconnected"
+                  .formatted(result.getDuplicateOf());
+      case REVISION_ADDED -> "updated to revision " + result.getRevision();
+      case UPDATED -> "updated";
+      case CLOSED -> "closed";
+      case MERGED -> "merged";
+      case UNCHANGED, UNRECOGNIZED -> "unchanged";
+    };
+  }
+}

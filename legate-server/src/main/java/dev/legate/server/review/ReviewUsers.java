@@ -1,0 +1,111 @@
+package dev.legate.server.review;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.PersonIdent;
+
+/** Looks up the users of reviews, and their current permissions, in the site's catalog. */
+public final class ReviewUsers {
+  private static final int MAX_MENTION_COUNT = 100;
+
+  private final Catalog catalog;
+  private final Authorizer authorizer;
+
+  public ReviewUsers(Catalog catalog, Authorizer authorizer) {
+    this.catalog = catalog;
+    this.authorizer = authorizer;
+  }
+
+  /** Returns the user with this login or email address, or refuses unless they can read. */
+  public ReviewUser requireReader(Project project, String name) {
+    return catalog
+        .findInInstallation(view -> findReader(view, project, name))
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.INVALID, "%s is not a user who can read this project".formatted(name)));
+  }
+
+  /** Returns the user with this login, who may have lost access since. */
+  public ReviewUser requireUser(String login) {
+    return toReviewUser(catalog.view().requireUser(login));
+  }
+
+  /** Returns the readers of {@code project} whom the Markdown {@code bodies} mention. */
+  List<ReviewUser> listMentioned(Project project, Stream<String> bodies) {
+    return bodies
+        .flatMap(body -> CommentMarkup.listMentions(body).stream())
+        .distinct()
+        .limit(MAX_MENTION_COUNT)
+        .flatMap(login -> findReader(catalog.view(), project, login).stream())
+        .toList();
+  }
+
+  public boolean hasPermission(Project project, long userId, Permission permission) {
+    return catalog
+        .view()
+        .findAccount(userId)
+        .filter(user -> hasPermission(project, user, permission))
+        .isPresent();
+  }
+
+  /**
+   * Returns whether {@code owner}, as written in CODEOWNERS, names the user or one of their teams.
+   */
+  public boolean matchesCodeOwner(String owner, ReviewUser user) {
+    CatalogView view = catalog.view();
+    if (!owner.startsWith("@")) {
+      return view.findUserByEmail(owner)
+          .filter(account -> account.getId() == user.getId())
+          .isPresent();
+    }
+    int slash = owner.indexOf('/');
+    if (slash < 0) {
+      return owner.substring(1).equalsIgnoreCase(user.getLogin());
+    }
+    return view.findAccount(owner.substring(1, slash))
+        .flatMap(organization -> view.findTeam(organization.getId(), owner.substring(slash + 1)))
+        .filter(team -> view.isTeamMember(team, user.getId()))
+        .isPresent();
+  }
+
+  /** Returns the identity, at the current time, for a commit that the server makes for a user. */
+  public PersonIdent createIdentity(long userId) {
+    Account user = catalog.view().requireAccount(userId);
+    return new PersonIdent(
+        user.getDisplayName().isBlank() ? user.getLogin() : user.getDisplayName(),
+        user.getEmail().isBlank() ? user.getLogin() + "@users.noreply.invalid" : user.getEmail(),
+        Instant.now(),
+        ZoneOffset.UTC);
+  }
+
+  public static String formatCoAuthorTrailer(PersonIdent author) {
+    return "Co-authored-by: %s <%s>".formatted(author.getName(), author.getEmailAddress());
+  }
+
+  private Optional<ReviewUser> findReader(CatalogView view, Project project, String name) {
+    String bareName = name.startsWith("@") ? name.substring(1) : name;
+    return (bareName.contains("@") ? view.findUserByEmail(bareName) : view.findUser(bareName))
+        .filter(user -> hasPermission(project, user, Permission.READ))
+        .map(ReviewUsers::toReviewUser);
+  }
+
+  private boolean hasPermission(Project project, Account user, Permission permission) {
+    return !user.getSuspended() && authorizer.getPermission(user, project).includes(permission);
+  }
+
+  private static ReviewUser toReviewUser(Account user) {
+    return ReviewUser.newBuilder().setId(user.getId()).setLogin(user.getLogin()).build();
+  }
+}

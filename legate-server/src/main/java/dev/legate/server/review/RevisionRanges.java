@@ -1,0 +1,78 @@
+package dev.legate.server.review;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import dev.legate.core.proto.Revision;
+import dev.legate.server.diff.CommitRange;
+import java.io.IOException;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevSort;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.revwalk.filter.RevFilter;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the base of each revision on first use, which keeps history walks off the push path. */
+public final class RevisionRanges {
+  private static final int CACHE_SIZE = 20_000;
+
+  private record CacheKey(String headId, String targetTipId) {}
+
+  private final Cache<CacheKey, CommitRange> cache =
+      Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
+
+  /** Returns the change that {@code revision} proposes. */
+  public CommitRange getRange(ObjectReader reader, Revision revision) throws IOException {
+    ObjectId head = ObjectId.fromString(revision.getHeadId());
+    if (!revision.getParentId().isEmpty()) {
+      return new CommitRange(ObjectId.fromString(revision.getParentId()), head);
+    }
+    CacheKey key = new CacheKey(revision.getHeadId(), revision.getTargetTipId());
+    CommitRange range = cache.getIfPresent(key);
+    if (range == null) {
+      range =
+          new CommitRange(
+              findMergeBase(reader, head, ObjectId.fromString(key.targetTipId())), head);
+      cache.put(key, range);
+    }
+    return range;
+  }
+
+  /** Returns the commits of {@code revision}, parents before children. */
+  public static List<RevCommit> listCommits(ObjectReader reader, Revision revision)
+      throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      walk.sort(RevSort.TOPO);
+      walk.markStart(walk.parseCommit(ObjectId.fromString(revision.getHeadId())));
+      walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
+      if (!revision.getParentId().isEmpty()) {
+        walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
+      }
+      return Lists.newArrayList(walk).reversed();
+    }
+  }
+
+  /** Returns whether {@code ancestor} is {@code descendant} or reachable from it. */
+  public static boolean isAncestor(ObjectReader reader, ObjectId ancestor, ObjectId descendant)
+      throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      walk.setRetainBody(false);
+      return walk.isMergedInto(walk.parseCommit(ancestor), walk.parseCommit(descendant));
+    }
+  }
+
+  /** Returns null if the commits have no common history. */
+  public static @Nullable ObjectId findMergeBase(
+      ObjectReader reader, ObjectId head, ObjectId target) throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      walk.setRetainBody(false);
+      walk.setRevFilter(RevFilter.MERGE_BASE);
+      walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
+      RevCommit base = walk.next();
+      return base == null ? null : base.copy();
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.legate.server.review;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.AdvanceHead;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.diff.DiffService;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Commits the suggestions in inline comments as the next revision of their review. */
+public final class SuggestionService {
+  private final ReviewStore store;
+  private final ReviewUsers users;
+  private final CommentAnchors anchors;
+
+  public SuggestionService(ReviewStore store, ReviewUsers users, CommentAnchors anchors) {
+    this.store = store;
+    this.users = users;
+    this.anchors = anchors;
+  }
+
+  /**
+   * Applies the suggestions of {@code commentIds} in one commit and resolves their threads. A
+   * review of one commit gets that commit amended instead.
+   *
+   * @param message the commit message; blank selects a default
+   */
+  @CanIgnoreReturnValue
+  public Review applySuggestions(
+      ProjectAccess access, int number, List<Long> commentIds, String message, String requestId) {
+    access.require(Permission.WRITE);
+    if (commentIds.isEmpty()) {
+      throw new RefusedException(Code.INVALID, "comment_ids must name at least one suggestion");
+    }
+    ReviewLimits.checkCount("suggestions", commentIds.size(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
+    ReviewLimits.checkCommitMessage(message);
+    store.read(
+        access.projectId(),
+        snapshot -> {
+          Optional<CommandResult> earlier = snapshot.project().log().findResult(requestId);
+          if (earlier.isPresent()) {
+            return earlier.get();
+          }
+          Review review = snapshot.reviews().getReview(number);
+          List<Comment> comments =
+              commentIds.stream()
+                  .distinct()
+                  .map(id -> snapshot.reviews().getThreadMember(number, id))
+                  .toList();
+          try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
+            ObjectId commitId =
+                createCommit(snapshot, quarantine.inserter(), access, review, comments, message);
+            AdvanceHead.Builder advance =
+                AdvanceHead.newBuilder()
+                    .setOldHeadId(Reviews.getHeadId(review))
+                    .setNewHeadId(commitId.name())
+                    .addAllResolvedThreadIds(comments.stream().map(Comment::getThreadId).toList());
+            return store.execute(
+                access,
+                access
+                    .newCommand(requestId)
+                    .setObjects(quarantine.payload(List.of(commitId)))
+                    .setReview(
+                        ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance)));
+          }
+        });
+    return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
+  }
+
+  private ObjectId createCommit(
+      ReviewSnapshot snapshot,
+      ObjectInserter inserter,
+      ProjectAccess access,
+      Review review,
+      List<Comment> comments,
+      String message)
+      throws IOException {
+    ObjectReader reader = snapshot.reader();
+    RevCommit head;
+    try (RevWalk walk = new RevWalk(reader)) {
+      head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
+    }
+    ObjectId treeId = head.getTree();
+    for (Map.Entry<String, List<LineReplacement>> file :
+        planReplacements(snapshot, review, comments).entrySet()) {
+      byte[] content =
+          TreeFiles.openBlob(reader, head, file.getKey())
+              .orElseThrow(
+                  () -> new RefusedException(Code.INVALID, file.getKey() + " is not a file"))
+              .getCachedBytes(DiffService.MAX_FILE_BYTES);
+      if (DiffService.isBinary(content)) {
+        throw new RefusedException(Code.INVALID, file.getKey() + " is a binary file");
+      }
+      ObjectId blobId =
+          inserter.insert(Constants.OBJ_BLOB, LineReplacement.applyAll(content, file.getValue()));
+      treeId = TreeFiles.replaceBlob(inserter, treeId, file.getKey(), blobId);
+    }
+    if (treeId.equals(head.getTree())) {
+      throw new RefusedException(Code.INVALID, "the suggestions change nothing");
+    }
+
+    CommitBuilder commit = new CommitBuilder();
+    commit.setTreeId(treeId);
+    commit.setCommitter(users.createIdentity(access.principal().id()));
+    if (Reviews.isSingleCommit(review)) {
+      commit.setParentIds(head.getParents());
+      commit.setAuthor(requireNonNullElse(head.getAuthorIdent(), commit.getCommitter()));
+      commit.setMessage(head.getFullMessage());
+    } else {
+      commit.setParentId(head);
+      commit.setAuthor(commit.getCommitter());
+      commit.setMessage(formatMessage(access, review, comments, message));
+    }
+    return inserter.insert(commit);
+  }
+
+  private Map<String, List<LineReplacement>> planReplacements(
+      ReviewSnapshot snapshot, Review review, List<Comment> comments) throws IOException {
+    Map<String, List<LineReplacement>> byPath = new TreeMap<>();
+    for (Comment comment : comments) {
+      List<List<String>> suggestions = CommentMarkup.listSuggestions(comment.getBody());
+      CommentAnchor anchor = comment.getAnchor();
+      if (suggestions.size() != 1
+          || anchor.getSide() == CommentAnchor.Side.OLD
+          || anchor.getLine() == 0) {
+        throw new RefusedException(
+            Code.INVALID,
+            "comment %d must be on lines of the new file and have exactly one suggestion block"
+                .formatted(comment.getId()));
+      }
+      ThreadLocation location =
+          anchors.locateAnchor(snapshot, review, anchor, review.getCurrentRevision());
+      if (location.outdated()) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the suggestion in comment %d is outdated: its lines changed after revision %d"
+                .formatted(comment.getId(), anchor.getRevision()));
+      }
+      byPath
+          .computeIfAbsent(location.path(), _ -> new ArrayList<>())
+          .add(new LineReplacement(location.startLine(), location.line(), suggestions.getFirst()));
+    }
+    return byPath;
+  }
+
+  private String formatMessage(
+      ProjectAccess access, Review review, List<Comment> comments, String message) {
+    String trailers =
+        comments.stream()
+            .map(comment -> comment.getAuthor().getId())
+            .distinct()
+            .filter(userId -> userId != access.principal().id())
+            .map(users::createIdentity)
+            .map(ReviewUsers::formatCoAuthorTrailer)
+            .collect(Collectors.joining("\n"));
+    String subject =
+        message.isBlank()
+            ? "Apply suggestions from review #" + review.getNumber()
+            : message.strip();
+    return (subject + "\n\n" + trailers).strip() + "\n";
+  }
+}

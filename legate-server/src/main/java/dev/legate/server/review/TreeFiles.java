@@ -1,0 +1,96 @@
+package dev.legate.server.review;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.legate.server.diff.DiffService;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.TreeFormatter;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces single files of a commit, touching only the trees on their paths. */
+public final class TreeFiles {
+  private TreeFiles() {}
+
+  /** Returns the blob at {@code path}, or empty if the path is missing or is not a file. */
+  public static Optional<ObjectLoader> openBlob(ObjectReader reader, ObjectId commitId, String path)
+      throws IOException {
+    try (TreeWalk entry = findEntry(reader, commitId, path)) {
+      return entry == null || entry.getFileMode().getObjectType() != Constants.OBJ_BLOB
+          ? Optional.empty()
+          : Optional.of(reader.open(entry.getObjectId(0)));
+    }
+  }
+
+  /** Returns the lines that a diff shows: one for a submodule, and none for too large a file. */
+  static Optional<RawText> readText(ObjectReader reader, ObjectId commitId, String path)
+      throws IOException {
+    try (TreeWalk entry = findEntry(reader, commitId, path)) {
+      if (entry == null || entry.isSubtree()) {
+        return Optional.empty();
+      }
+      if (FileMode.GITLINK.equals(entry.getRawMode(0))) {
+        return Optional.of(new RawText(entry.getObjectId(0).name().getBytes(UTF_8)));
+      }
+      ObjectLoader blob = reader.open(entry.getObjectId(0));
+      return Optional.of(
+          blob.getSize() > DiffService.MAX_FILE_BYTES
+              ? RawText.EMPTY_TEXT
+              : new RawText(blob.getCachedBytes(DiffService.MAX_FILE_BYTES)));
+    }
+  }
+
+  /**
+   * Returns a copy of {@code treeId} in which the existing file at {@code path} is {@code blobId}.
+   */
+  static ObjectId replaceBlob(
+      ObjectInserter inserter, ObjectId treeId, String path, ObjectId blobId) throws IOException {
+    try (ObjectReader reader = inserter.newReader()) {
+      return replaceBlob(reader, inserter, treeId, path, blobId);
+    }
+  }
+
+  private static ObjectId replaceBlob(
+      ObjectReader reader, ObjectInserter inserter, ObjectId treeId, String path, ObjectId blobId)
+      throws IOException {
+    int slash = path.indexOf('/');
+    byte[] segment = (slash < 0 ? path : path.substring(0, slash)).getBytes(UTF_8);
+    TreeFormatter tree = new TreeFormatter();
+    for (CanonicalTreeParser entry = new CanonicalTreeParser(null, reader, treeId);
+        !entry.eof();
+        entry.next(1)) {
+      byte[] name = new byte[entry.getNameLength()];
+      entry.getName(name, 0);
+      ObjectId id = entry.getEntryObjectId();
+      if (Arrays.equals(name, segment)) {
+        id =
+            slash < 0
+                ? blobId
+                : replaceBlob(reader, inserter, id, path.substring(slash + 1), blobId);
+      }
+      tree.append(name, entry.getEntryFileMode(), id);
+    }
+    return inserter.insert(tree);
+  }
+
+  private static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
+      throws IOException {
+    if (path.isEmpty() || path.endsWith("/")) {
+      return null;
+    }
+    try (RevWalk walk = new RevWalk(reader)) {
+      return TreeWalk.forPath(reader, path, walk.parseCommit(commitId).getTree());
+    }
+  }
+}
