@@ -1,6 +1,8 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Refusal.Code;
 import java.util.Locale;
 
 /** What a principal may do in a project. Each level includes the previous ones. */
@@ -20,6 +22,19 @@ public enum Permission {
       case READ -> READ;
       case WRITE -> WRITE;
       case ADMIN -> ADMIN;
+    };
+  }
+
+  /** Accepts GitHub's names too. Its intermediate roles map to the next lower level. */
+  public static Permission parse(String name) {
+    return switch (name.toLowerCase(Locale.ROOT)) {
+      case "none" -> NONE;
+      case "read", "pull", "triage" -> READ;
+      case "write", "push", "maintain" -> WRITE;
+      case "admin" -> ADMIN;
+      default ->
+          throw new RefusedException(
+              Code.INVALID, "permission must be read, write or admin: " + name);
     };
   }
 

@@ -7,6 +7,7 @@ import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.SessionService;
+import dev.legate.server.http.Routes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 
@@ -22,6 +23,7 @@ public final class CatalogModule implements AutoCloseable {
   private final ProjectService projects;
   private final ProtectionService protection;
   private final CatalogMaintenance maintenance;
+  private final Clock clock;
 
   public CatalogModule(
       CatalogConfig config,
@@ -29,6 +31,7 @@ public final class CatalogModule implements AutoCloseable {
       Federation federation,
       MeterRegistry meters,
       Clock clock) {
+    this.clock = clock;
     catalog = new Catalog(cluster, federation);
     suspensions = new LocalSuspensions(catalog);
     authenticator = new Authenticator(catalog, suspensions, meters, clock);
@@ -72,6 +75,17 @@ public final class CatalogModule implements AutoCloseable {
 
   public ProtectionService protection() {
     return protection;
+  }
+
+  public void registerRoutes(Routes routes) {
+    new MetaRoutes(clock).register(routes);
+    new UserRoutes(catalog, users, suspensions).register(routes);
+    new CredentialRoutes(catalog, users, sessions).register(routes);
+    new OrganizationRoutes(catalog, organizations).register(routes);
+    new TeamRoutes(catalog, authorizer, organizations, projects).register(routes);
+    new ProjectRoutes(catalog, projects).register(routes);
+    new ProjectListRoutes(catalog, projects).register(routes);
+    new CollaboratorRoutes(catalog, projects).register(routes);
   }
 
   /** Starts the background work. Call it after the federation has started. */

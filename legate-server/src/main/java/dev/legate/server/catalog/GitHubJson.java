@@ -10,6 +10,8 @@ import com.google.common.collect.ImmutableMap;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.http.RequestContext;
+import java.net.URI;
 import java.time.Instant;
 import java.util.Base64;
 
@@ -65,6 +67,14 @@ public final class GitHubJson {
   public GitHubJson(String baseUrl, String sshBaseUrl) {
     this.baseUrl = baseUrl;
     this.sshBaseUrl = sshBaseUrl;
+  }
+
+  public static GitHubJson from(RequestContext request) {
+    return forBaseUrl(request.baseUrl());
+  }
+
+  public static GitHubJson forBaseUrl(String baseUrl) {
+    return new GitHubJson(baseUrl, "ssh://git@" + URI.create(baseUrl).getHost());
   }
 
   public static ObjectNode createObject() {

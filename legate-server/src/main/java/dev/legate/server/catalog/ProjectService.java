@@ -83,9 +83,6 @@ public final class ProjectService {
   @CanIgnoreReturnValue
   public Project updateProject(
       ProjectAccess access, UpdateProject.Builder update, String requestId) {
-    if (update.hasDefaultBranch()) {
-      checkBranchName(update.getDefaultBranch());
-    }
     return executeUpdate(access, update.clearOwnerId().clearLifecycle(), requestId);
   }
 
@@ -95,18 +92,23 @@ public final class ProjectService {
     return executeUpdate(access, UpdateProject.newBuilder().setOwnerId(owner.getId()), requestId);
   }
 
-  /** Returns the project, which stays {@code ARCHIVING} until every site has stopped writing. */
+  /**
+   * Applies {@code update} together with the request to archive or unarchive. The project stays
+   * {@code ARCHIVING} until every site has stopped writing.
+   */
   @CanIgnoreReturnValue
-  public Project archiveProject(ProjectAccess access, String requestId) {
-    return access.project().getLifecycle() == Project.Lifecycle.ARCHIVED
-        ? access.project()
-        : closer.awaitClosed(setLifecycle(access, Project.Lifecycle.ARCHIVING, requestId));
-  }
-
-  @CanIgnoreReturnValue
-  public Project unarchiveProject(ProjectAccess access, String requestId) {
+  public Project setArchived(
+      ProjectAccess access, boolean archived, UpdateProject.Builder update, String requestId) {
+    update.clearOwnerId();
+    if (archived) {
+      return access.project().getLifecycle() == Project.Lifecycle.ARCHIVED
+          ? updateProject(access, update, requestId)
+          : closer.awaitClosed(
+              executeUpdate(access, update.setLifecycle(Project.Lifecycle.ARCHIVING), requestId));
+    }
     // The catalog goes first, because it refuses while a deletion is in progress.
-    Project project = setLifecycle(access, Project.Lifecycle.ACTIVE, requestId);
+    Project project =
+        executeUpdate(access, update.setLifecycle(Project.Lifecycle.ACTIVE), requestId);
     CommandResult result =
         federation.execute(access.newCommand(requestId).setSetClosed(false).build());
     if (result.hasRefusal()) {
@@ -187,6 +189,9 @@ public final class ProjectService {
   private Project executeUpdate(
       ProjectAccess access, UpdateProject.Builder update, String requestId) {
     access.require(Permission.ADMIN);
+    if (update.hasDefaultBranch()) {
+      checkBranchName(update.getDefaultBranch());
+    }
     catalog.execute(
         access.principal().toActor(),
         CatalogCommand.newBuilder().setUpdateProject(update.setId(access.projectId())),

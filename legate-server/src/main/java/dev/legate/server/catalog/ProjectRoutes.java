@@ -1,0 +1,170 @@
+package dev.legate.server.catalog;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.legate.server.http.AccessRule.AUTHENTICATED;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Ascii;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.UpdateProject;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** REST routes that create, change and delete projects. */
+final class ProjectRoutes {
+  private final Catalog catalog;
+  private final ProjectService projects;
+
+  private record ProjectSettings(
+      @Nullable String owner,
+      @Nullable String name,
+      @Nullable String description,
+      @JsonProperty("private") @Nullable Boolean isPrivate,
+      @Nullable String visibility,
+      @Nullable String defaultBranch,
+      @Nullable Boolean archived,
+      boolean autoInit) {
+
+    /** Nothing is readable without credentials, so GitHub's "public" means internal. */
+    Optional<Project.Visibility> resolveVisibility() {
+      if (visibility == null) {
+        return Optional.ofNullable(isPrivate)
+            .map(value -> value ? Project.Visibility.PRIVATE : Project.Visibility.INTERNAL);
+      }
+      return switch (visibility) {
+        case "private" -> Optional.of(Project.Visibility.PRIVATE);
+        case "internal", "public" -> Optional.of(Project.Visibility.INTERNAL);
+        default -> throw HttpError.invalid("visibility must be private or internal: " + visibility);
+      };
+    }
+  }
+
+  private record Transfer(@Nullable String newOwner) {}
+
+  private record Topics(List<String> names) {
+    Topics {
+      names = names.stream().map(Ascii::toLowerCase).distinct().toList();
+    }
+  }
+
+  ProjectRoutes(Catalog catalog, ProjectService projects) {
+    this.catalog = catalog;
+    this.projects = projects;
+  }
+
+  void register(Routes routes) {
+    routes.post("/api/v3/user/repos", AUTHENTICATED, this::createProject);
+    routes.post("/api/v3/orgs/{org}/repos", AUTHENTICATED, this::createProject);
+    routes.post("/api/legate/v1/repos", AUTHENTICATED, this::createProject);
+    routes.get("/api/legate/v1/deleted-repos", AccessRule.SITE_ADMIN, this::listDeletedProjects);
+    routes.post(
+        "/api/legate/v1/deleted-repos/{id}/restore", AccessRule.SITE_ADMIN, this::restoreProject);
+
+    String project = "/api/v3/repos/{owner}/{repo}";
+    AccessRule read = AccessRule.projectMetadata(Permission.READ);
+    AccessRule admin = AccessRule.projectMetadata(Permission.ADMIN);
+    routes.get(project, read, request -> respondProject(request, 200, readCurrentProject(request)));
+    routes.patch(project, admin, this::updateProject);
+    routes.delete(project, admin, this::deleteProject);
+    routes.post(project + "/transfer", admin, this::transferProject);
+    routes.get(
+        project + "/topics",
+        read,
+        request -> request.respond(new Topics(readCurrentProject(request).getTopicsList())));
+    routes.put(project + "/topics", admin, this::replaceTopics);
+  }
+
+  private void createProject(RequestContext request) {
+    ProjectSettings body = request.readBody(ProjectSettings.class);
+    if (body.autoInit()) {
+      throw HttpError.invalid("auto_init is not supported; push or create the first file instead");
+    }
+    String owner = requireNonNullElse(body.owner(), request.principal().login());
+    Project settings =
+        Project.newBuilder()
+            .setOwnerLogin(request.http().pathParamMap().getOrDefault("org", owner))
+            .setName(nullToEmpty(body.name()))
+            .setDescription(nullToEmpty(body.description()))
+            .setVisibility(body.resolveVisibility().orElse(Project.Visibility.PRIVATE))
+            .setDefaultBranch(nullToEmpty(body.defaultBranch()))
+            .build();
+    ProjectAccess access =
+        projects.createProject(request.principal(), settings, request.requestId());
+    respondProject(request, 201, access.project());
+  }
+
+  private void updateProject(RequestContext request) {
+    ProjectSettings body = request.readBody(ProjectSettings.class);
+    UpdateProject.Builder update = UpdateProject.newBuilder();
+    Optional.ofNullable(body.name()).ifPresent(update::setName);
+    Optional.ofNullable(body.description()).ifPresent(update::setDescription);
+    Optional.ofNullable(body.defaultBranch()).ifPresent(update::setDefaultBranch);
+    body.resolveVisibility().ifPresent(update::setVisibility);
+    Project project =
+        body.archived() == null
+            ? projects.updateProject(request.access(), update, request.requestId())
+            : projects.setArchived(request.access(), body.archived(), update, request.requestId());
+    respondProject(request, 200, project);
+  }
+
+  private void deleteProject(RequestContext request) {
+    Project project = projects.deleteProject(request.access(), request.requestId());
+    if (project.getLifecycle() == Project.Lifecycle.DELETED) {
+      request.respondNoContent();
+    } else {
+      request.respond(
+          202,
+          Json.object()
+              .put("message", "The deletion completes when every site has stopped writing"));
+    }
+  }
+
+  private void transferProject(RequestContext request) {
+    String owner = nullToEmpty(request.readBody(Transfer.class).newOwner());
+    respondProject(
+        request, 202, projects.transferProject(request.access(), owner, request.requestId()));
+  }
+
+  private void replaceTopics(RequestContext request) {
+    Topics topics = request.readBody(Topics.class);
+    projects.updateProject(
+        request.access(),
+        UpdateProject.newBuilder()
+            .setTopics(UpdateProject.Topics.newBuilder().addAllNames(topics.names())),
+        request.requestId());
+    request.respond(topics);
+  }
+
+  private void listDeletedProjects(RequestContext request) {
+    request.respondPage(
+        projects.streamDeletedProjects(request.principal()),
+        new ProjectJson(request, catalog.view())::renderProject);
+  }
+
+  private void restoreProject(RequestContext request) {
+    respondProject(
+        request,
+        200,
+        projects.restoreProject(
+            request.principal(), request.pathParamAsLong("id"), request.requestId()));
+  }
+
+  /** Authorization may have used a stale copy, but a client must read its own writes. */
+  private Project readCurrentProject(RequestContext request) {
+    return catalog.syncView().requireProject(request.access().projectId());
+  }
+
+  private void respondProject(RequestContext request, int status, Project project) {
+    request.respond(status, new ProjectJson(request, catalog.view()).renderProject(project));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.legate.server.catalog;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.legate.server.http.AccessRule.AUTHENTICATED;
+import static dev.legate.server.http.AccessRule.SITE_ADMIN;
+
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.RouteHandler;
+import dev.legate.server.http.Routes;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** REST routes for user accounts. */
+final class UserRoutes {
+  private final Catalog catalog;
+  private final UserService users;
+  private final LocalSuspensions suspensions;
+
+  private record NewUser(
+      @Nullable String login, @Nullable String email, @Nullable String name, boolean suspended) {}
+
+  private record ProfileUpdate(
+      @Nullable String name, @Nullable String email, @Nullable String externalId) {}
+
+  UserRoutes(Catalog catalog, UserService users, LocalSuspensions suspensions) {
+    this.catalog = catalog;
+    this.users = users;
+    this.suspensions = suspensions;
+  }
+
+  void register(Routes routes) {
+    routes.get(
+        "/api/v3/user", AUTHENTICATED, request -> getProfile(request, request.principal().login()));
+    routes.patch(
+        "/api/v3/user",
+        AUTHENTICATED,
+        request -> updateProfile(request, request.principal().user()));
+    routes.get("/api/v3/users", AUTHENTICATED, this::listUsers);
+    routes.post("/api/v3/admin/users", SITE_ADMIN, this::createUser);
+    routes.patch(
+        "/api/legate/v1/users/{username}",
+        SITE_ADMIN,
+        request -> updateProfile(request, getUser(request)));
+
+    String user = "/api/v3/users/{username}";
+    routes.get(user, AUTHENTICATED, request -> getProfile(request, request.pathParam("username")));
+    routes.put(user + "/site_admin", SITE_ADMIN, applyUpdate(update -> update.setSiteAdmin(true)));
+    routes.delete(
+        user + "/site_admin", SITE_ADMIN, applyUpdate(update -> update.setSiteAdmin(false)));
+    routes.put(user + "/suspended", SITE_ADMIN, applyUpdate(update -> update.setSuspended(true)));
+    routes.delete(
+        user + "/suspended", SITE_ADMIN, applyUpdate(update -> update.setSuspended(false)));
+
+    String local = "/api/legate/v1/local-suspensions";
+    routes.get(local, SITE_ADMIN, this::listLocalSuspensions);
+    routes.put(local + "/{username}", SITE_ADMIN, request -> setLocalSuspension(request, true));
+    routes.delete(local + "/{username}", SITE_ADMIN, request -> setLocalSuspension(request, false));
+  }
+
+  private void getProfile(RequestContext request, String login) {
+    request.respond(
+        new AccountJson(request).renderProfile(catalog.syncView().requireAccount(login)));
+  }
+
+  private void listUsers(RequestContext request) {
+    request.respondPage(
+        catalog
+            .syncView()
+            .streamAccounts(QueryParameters.readSince(request))
+            .filter(account -> account.getType() == Account.Type.USER),
+        GitHubJson.from(request)::renderUser);
+  }
+
+  private void createUser(RequestContext request) {
+    NewUser body = request.readBody(NewUser.class);
+    Account user =
+        Account.newBuilder()
+            .setLogin(nullToEmpty(body.login()))
+            .setEmail(nullToEmpty(body.email()).strip())
+            .setDisplayName(nullToEmpty(body.name()))
+            .setSuspended(body.suspended())
+            .build();
+    Account created = users.createUser(request.principal(), user, request.requestId());
+    request.respond(201, new AccountJson(request).renderProfile(created));
+  }
+
+  private void updateProfile(RequestContext request, Account user) {
+    ProfileUpdate body = request.readBody(ProfileUpdate.class);
+    UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(user.getId());
+    Optional.ofNullable(body.name()).ifPresent(update::setDisplayName);
+    Optional.ofNullable(body.email()).map(String::strip).ifPresent(update::setEmail);
+    Optional.ofNullable(body.externalId()).ifPresent(update::setExternalId);
+    Account updated = users.updateUser(request.principal(), update.build(), request.requestId());
+    request.respond(new AccountJson(request).renderProfile(updated));
+  }
+
+  private RouteHandler applyUpdate(UnaryOperator<UpdateAccount.Builder> change) {
+    return request -> {
+      UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(getUser(request).getId());
+      users.updateUser(request.principal(), change.apply(update).build(), request.requestId());
+      request.respondNoContent();
+    };
+  }
+
+  private void listLocalSuspensions(RequestContext request) {
+    request.respondPage(
+        suspensions.listLogins(request.principal()), login -> Json.object().put("login", login));
+  }
+
+  private void setLocalSuspension(RequestContext request, boolean suspended) {
+    suspensions.setSuspended(request.principal(), getUser(request), suspended);
+    request.respondNoContent();
+  }
+
+  private Account getUser(RequestContext request) {
+    return catalog.syncView().requireUser(request.pathParam("username"));
+  }
+}
