@@ -84,8 +84,7 @@ public final class ShardStateMachine {
         log.acknowledge(command.getAcknowledge());
       }
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
-      case PRUNE_OBJECTS ->
-          log.advancePruneEpoch(command.getPruneObjects().getExpectedLogPosition());
+      case PRUNE_OBJECTS -> log.advancePruneEpoch(command.getPruneObjects());
       case LOCAL_WRITE -> LocalView.write(tables, command.getLocalWrite());
       case INSTALL_SNAPSHOT ->
           ProjectSnapshots.install(

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import com.google.common.collect.Iterables;
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.proto.ObjectManifest;
@@ -18,13 +19,13 @@ import org.eclipse.jgit.lib.ObjectId;
  * Where a project's objects were at one moment.
  *
  * @param replacementCount see {@link ShardStore#updateManifest}
- * @param logPosition the position of the project's log
+ * @param log the state of the project's log
  * @param tips what the branches and tags pointed to
  */
 record Inventory(
     ProjectObjects project,
     long replacementCount,
-    long logPosition,
+    LogState log,
     ObjectManifest manifest,
     List<ObjectId> hotIds,
     List<ObjectId> tombstones,
@@ -42,7 +43,7 @@ record Inventory(
       return new Inventory(
           project,
           replacementCount,
-          view.log().state().getPosition(),
+          view.log().state(),
           tables.getManifest(),
           tables.listHotIds(),
           tables.listTombstones(),

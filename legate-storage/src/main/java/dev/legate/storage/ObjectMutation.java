@@ -46,6 +46,10 @@ final class ObjectMutation {
   }
 
   void apply(Command command) {
+    if (command.hasPurgeProject()) {
+      purge();
+      return;
+    }
     if (command.hasPruneObjects()) {
       command.getPruneObjects().getObjectIdsList().forEach(id -> addTombstone(RawIds.decode(id)));
       return;
@@ -91,6 +95,13 @@ final class ObjectMutation {
     ObjectManifest result = manifest.build();
     buffer.put(tables.encodeManifestKey(), result.toByteArray());
     return result;
+  }
+
+  /** The files become orphans. The manifest keeps a version that aborts a running repack. */
+  private void purge() {
+    removeHotObjects(tables.listHotIds(), manifest.getHotBytes());
+    tables.listTombstones().forEach(this::removeTombstone);
+    manifest.clearPacks().setTombstoneVersion(manifest.getTombstoneVersion() + 1);
   }
 
   private void addReceivedPack(PackInfo pack) {

@@ -62,26 +62,26 @@ final class PrunePlanner {
       inventory = Inventory.take(project);
       candidates = inventory.listAllIds();
     }
-    // A project without a log entry is receiving a snapshot, whose objects precede its refs.
-    if (inventory.logPosition() == 0 || !RepackPlan.fitsInHeap(inventory.manifest())) {
+    // The objects of a project snapshot arrive before its refs.
+    if (inventory.log().getNextSnapshotChunk() > 0
+        || !RepackPlan.fitsInHeap(inventory.manifest())) {
       return Optional.empty();
     }
     try (TieredObjectReader reader = project.getSource().newReader()) {
       return new PrunePlanner(project, reader)
-          .selectUnreachable(candidates, inventory.logPosition(), maxObjectCount);
+          .selectUnreachable(candidates, inventory.log(), maxObjectCount);
     }
   }
 
   private Optional<PruneObjects> selectUnreachable(
-      Iterable<ObjectId> candidates, long candidatePosition, int maxObjectCount)
-      throws IOException {
+      Iterable<ObjectId> candidates, LogState initialLog, int maxObjectCount) throws IOException {
     markRoots(true);
     Deque<ObjectId> unreachable = sortReferrersFirst(candidates);
     // Each round is shorter than the last, so a busy project still gets a current plan.
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
       long previousPosition = markedPosition;
       LogState log = markRoots(false);
-      if (log.getPayloadTrimmedPosition() > candidatePosition) {
+      if (log.getPayloadTrimmedPosition() > initialLog.getPosition()) {
         // A newer object may point to a candidate, and the payload that would say so is gone.
         return Optional.empty();
       }
@@ -100,6 +100,7 @@ final class PrunePlanner {
         : Optional.of(
             PruneObjects.newBuilder()
                 .setExpectedLogPosition(markedPosition)
+                .setExpectedPruneEpoch(initialLog.getPruneEpoch())
                 .addAllObjectIds(ids)
                 .build());
   }

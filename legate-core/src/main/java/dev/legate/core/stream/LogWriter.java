@@ -15,6 +15,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StoredFile;
@@ -126,13 +127,15 @@ public final class LogWriter {
     putState(state);
   }
 
-  public void advancePruneEpoch(long expectedPosition) {
+  public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
-    if (state.getPosition() != expectedPosition || state.getNextSnapshotChunk() > 0) {
+    if (state.getPosition() != prune.getExpectedLogPosition()
+        || state.getPruneEpoch() != prune.getExpectedPruneEpoch()
+        || state.getNextSnapshotChunk() > 0) {
       throw new RefusedException(
           Code.CONFLICT,
           "the project changed after reachability was computed at position %d"
-              .formatted(expectedPosition));
+              .formatted(prune.getExpectedLogPosition()));
     }
     putState(state.toBuilder().setPruneEpoch(state.getPruneEpoch() + 1));
   }

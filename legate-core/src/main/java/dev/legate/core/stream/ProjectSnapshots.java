@@ -106,6 +106,8 @@ public final class ProjectSnapshots {
         log.toBuilder()
             .clearNextSnapshotChunk()
             .clearSnapshotVector()
+            // The refs changed without a record, which invalidates a planned prune.
+            .setPruneEpoch(log.getPruneEpoch() + 1)
             .setApplied(chunk.getApplied())
             .setLogicalTime(Math.max(log.getLogicalTime(), chunk.getLogicalTime()))
             .build());

@@ -1,0 +1,86 @@
+package dev.legate.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.io.CorruptDataException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
+
+class FileStoreTest extends StoreFixture {
+  private static final byte[] CONTENT = TestHistory.createRandomBytes(1, 100_000);
+  private static final StoredFile FILE =
+      FileStore.describeLfsObject(Hashing.sha256().hashBytes(CONTENT).toString(), CONTENT.length);
+
+  @Test
+  void resumesInterruptedTransfer() throws IOException {
+    FileStore files = node.objects.files();
+
+    assertThat(files.receive(FILE, 0, new ByteArrayInputStream(CONTENT, 0, 30_000))).isFalse();
+    assertThat(files.has(FILE)).isFalse();
+    assertThat(files.getReceivedSize(FILE)).isEqualTo(30_000);
+    assertThat(files.receive(FILE, 20_000, new ByteArrayInputStream(CONTENT, 20_000, 80_000)))
+        .isTrue();
+
+    assertThat(node.listFiles())
+        .singleElement()
+        .satisfies(path -> assertThat(path).hasBinaryContent(CONTENT));
+  }
+
+  @Test
+  void discardsContentWithAnotherHash() throws IOException {
+    assertThatThrownBy(() ->
+            node.objects
+                .files()
+                .receive(FILE, 0, new ByteArrayInputStream(new byte[CONTENT.length])))
+        .isInstanceOf(CorruptDataException.class);
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void deletesOrphanOnlyAfterItsLastUse() throws IOException {
+    FileStore files = node.objects.files();
+    files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    Instant cutoff = Instant.now().minusSeconds(60);
+
+    Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
+    assertThat(files.has(FILE)).isTrue();
+    FileCleanup.deleteOrphans(node.objects, cutoff);
+    assertThat(node.listFiles()).hasSize(1);
+
+    Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
+    FileCleanup.deleteOrphans(node.objects, cutoff);
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void keepsRepackedFileUntilItsPayloadIsTrimmedAndLfsFileForever() throws IOException {
+    FileStore files = node.objects.files();
+    files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    node.execute(
+        Command.newBuilder()
+            .setAddLfsObjects(true)
+            .setObjects(ObjectPayload.newBuilder().addFiles(FILE)));
+    ObjectId tip = commitLargeFile(1);
+    StoredFile pushed = node.push(history, "topic", tip).getFiles(0);
+    node.repackFully();
+
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    assertThat(files.has(pushed)).isTrue();
+
+    node.trimLog();
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    assertThat(files.has(pushed)).isFalse();
+    assertThat(files.has(FILE)).isTrue();
+    node.verifyClone(tip);
+  }
+}

@@ -1,0 +1,202 @@
+package dev.legate.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import com.google.protobuf.ByteString;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.storage.proto.PackInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PruneTest extends StoreFixture {
+  private ObjectId kept;
+  private ObjectId abandoned;
+
+  @BeforeEach
+  void abandonBranch() throws IOException {
+    kept = pushEdits("topic", 4);
+    abandoned = pushEdits("abandoned", 4);
+    node.deleteBranch("abandoned");
+  }
+
+  @Test
+  void retainedRecordsPinTheirObjects() throws IOException {
+    assertThat(node.objects.planPrune()).isEmpty();
+  }
+
+  @Test
+  void prunedObjectsVanishAtOnceAndLeaveTheDiskLater() throws IOException {
+    pruneAll();
+
+    assertThat(node.has(abandoned)).isFalse();
+    awaitRepack();
+    assertThat(node.getManifest().getPacksList())
+        .extracting(PackInfo::getKind)
+        .containsExactly(PackInfo.Kind.REACHABLE);
+    assertThat(node.has(abandoned)).isFalse();
+    node.verifyClone(kept);
+  }
+
+  @Test
+  void pushCheckedBeforeThePruneIsRefused() throws IOException {
+    ObjectId tip = history.commitEdit();
+    ObjectPayload payload = node.ingest(history.createPack(tip, Set.of(abandoned)), tip);
+
+    pruneAll();
+
+    assertThatThrownBy(() -> node.updateBranch("late", tip.name(), payload))
+        .hasMessageContaining("pruned");
+    assertThat(node.objects.revalidate(payload)).isEmpty();
+  }
+
+  @Test
+  void pushCommittedAfterThePlanRefusesThePrune() throws IOException {
+    node.trimLog();
+    PruneObjects plan = node.objects.planPrune().orElseThrow();
+
+    node.updateBranch("restored", abandoned.name(), node.objects.referTo(List.of(abandoned)));
+
+    assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
+    node.verifyClone(abandoned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void projectSnapshotAfterThePlanRefusesThePrune(boolean complete) throws IOException {
+    node.trimLog();
+    PruneObjects plan = node.objects.planPrune().orElseThrow();
+    ProjectSnapshotChunk.Builder chunk =
+        ProjectSnapshotChunk.newBuilder()
+            .setLast(complete)
+            .setApplied(node.getView().log().getApplied());
+    node.shard
+        .reader()
+        .scan(
+            Table.encodeBound(TestNode.PROJECT_ID, 0),
+            Table.encodeBound(TestNode.PROJECT_ID, Table.FIRST_LOCAL_ID),
+            ScanOrder.ASCENDING,
+            (key, value) -> {
+              chunk.addEntries(
+                  SnapshotEntry.newBuilder()
+                      .setKey(ByteString.copyFrom(key))
+                      .setValue(ByteString.copyFrom(value)));
+              return true;
+            });
+
+    node.execute(Command.newBuilder().setInstallSnapshot(chunk));
+
+    assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prunedObjectsCanBePushedAgain(boolean large) throws IOException {
+    pruneAll();
+    ObjectId tip = large ? commitLargeFile(1) : abandoned;
+
+    node.push(history, "again", tip);
+
+    awaitRepack();
+    node.verifyClone(tip);
+  }
+
+  @Test
+  void prunedDeltaBaseStaysReadableForLiveObjects() throws IOException {
+    byte[] base = TestHistory.createRandomBytes(9, 1000);
+    node.push(history, "abandoned", history.commit("base", base));
+    var pack = new RawPack();
+    ObjectId tree =
+        pack.add(
+            OBJ_TREE,
+            RawPack.encodeTree(
+                "100644", "file", pack.addBlobDelta(base, Arrays.copyOf(base, 1001))));
+    ObjectId root =
+        pack.add(
+            OBJ_COMMIT,
+            "tree %s\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n"
+                .formatted(tree.name())
+                .getBytes(UTF_8));
+    node.updateBranch("unrelated", root.name(), node.ingest(pack.toByteArray(), root));
+    node.deleteBranch("abandoned");
+
+    pruneAll();
+
+    assertThat(node.has(RawPack.computeId(OBJ_BLOB, base))).isFalse();
+    node.verifyClone(root);
+    awaitRepack();
+    node.verifyClone(root);
+  }
+
+  @Test
+  void everyPartialPruneLeavesTheStoreClosed() throws IOException {
+    List<ObjectId> allIds = node.objects.getSource().tables().listHotIds();
+    node.trimLog();
+    Optional<PruneObjects> plan;
+    while ((plan = PrunePlanner.plan(node.objects, 3)).isPresent()) {
+      node.prune(plan.get());
+      for (ObjectId id : allIds) {
+        if (node.has(id)) {
+          node.verifyClone(id);
+        }
+      }
+    }
+    assertThat(node.has(abandoned)).isFalse();
+  }
+
+  @Test
+  void closureSuppliesWhatAnotherSiteHasPruned() throws IOException {
+    ObjectPayload closure = node.objects.buildClosure(List.of(abandoned));
+    try (var peer = new TestNode(directory.resolve("peer"));
+        InputStream file = node.objects.files().open(closure.getFiles(0), 0)) {
+      peer.objects.files().receive(closure.getFiles(0), 0, file);
+      peer.updateBranch("topic", abandoned.name(), closure);
+
+      peer.verifyClone(abandoned);
+    }
+  }
+
+  @Test
+  void purgeRemovesAllObjectsAndFiles() throws IOException {
+    node.push(history, "large", commitLargeFile(1));
+    node.execute(Command.newBuilder().setSetClosed(true));
+
+    node.execute(Command.newBuilder().setPurgeProject(true));
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+
+    assertThat(node.has(kept)).isFalse();
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  private void pruneAll() throws IOException {
+    node.trimLog();
+    node.prune(node.objects.planPrune().orElseThrow());
+  }
+
+  private void awaitRepack() {
+    await().atMost(Duration.ofMinutes(1)).until(() -> node.getManifest().getTombstoneCount() == 0);
+  }
+}
