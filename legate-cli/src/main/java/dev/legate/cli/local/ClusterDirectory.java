@@ -39,6 +39,14 @@ public record ClusterDirectory(Path root) {
     return root.resolve("admin-token");
   }
 
+  Path certificateDirectory(String node) {
+    return nodeDirectory(node).resolve("certificates");
+  }
+
+  Path hostsFile(String node) {
+    return nodeDirectory(node).resolve("hosts");
+  }
+
   Path demoTokensFile() {
     return root.resolve("demo-tokens.json");
   }

@@ -2,13 +2,21 @@ package dev.legate.cli.local;
 
 import static dev.legate.cli.local.ClusterLayout.LOOPBACK;
 import static dev.legate.cli.local.ClusterLayout.toUrl;
+import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Splitter;
+import dev.legate.cli.CommandException;
 import dev.legate.cli.local.ClusterLayout.Node;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.SiteBootstrap;
+import dev.legate.cluster.tls.CertificateAuthority;
+import dev.legate.server.config.ConfigException;
+import dev.legate.server.config.NodeConfig;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -34,26 +42,100 @@ final class ClusterProvisioner {
     new SecureRandom().nextBytes(tokenBytes);
     String adminToken = HexFormat.of().formatHex(tokenBytes);
     LocalFiles.writeText(directory.adminTokenFile(), adminToken);
-    for (Node node : layout.listNodes()) {
-      writeConfig(node);
+    try {
+      // Overrides are validated first, so that a corrected command can reuse the directory.
+      for (Node node : layout.listNodes()) {
+        Path configFile = directory.configFile(node.name());
+        LocalFiles.writeText(configFile, YAML.writeValueAsString(createConfig(node)));
+        NodeConfig.load(configFile);
+      }
+      CertificateAuthority authority = CertificateAuthority.create(directory.authorityDirectory());
+      for (Node node : layout.listNodes()) {
+        provisionNode(node, authority);
+      }
+    } catch (ConfigException e) {
+      throw new CommandException("Invalid configuration: " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     LocalFiles.writeJson(directory.descriptorFile(), createDescriptor(adminToken));
   }
 
-  private void writeConfig(Node node) {
-    ObjectNode config = YAML.createObjectNode();
-    config.put("site", node.site()).put("node", node.name());
+  private void provisionNode(Node node, CertificateAuthority authority) throws IOException {
+    authority.issue(node.site(), node.name(), directory.certificateDirectory(node.name()));
+    if (layout.spec().isPartitionable()) {
+      LocalFiles.writeText(directory.hostsFile(node.name()), formatHostsFile(node));
+    }
+    int founderCount = layout.spec().nodeCount();
+    if (node.index() < founderCount) {
+      SiteBootstrap.prepare(
+          directory.dataDirectory(node.name()),
+          node.site(),
+          listAddresses(node.site(), founderCount),
+          /* shardCount= */ founderCount);
+    }
+  }
+
+  private ObjectNode createConfig(Node node) {
+    ObjectNode config = YAML.createObjectNode().put("site", node.site()).put("node", node.name());
+    config.putPOJO(
+        "nodes", listAddresses(node.site(), Math.max(node.index() + 1, layout.spec().nodeCount())));
+    config.put("bindHost", LOOPBACK);
     config.put("dataDirectory", directory.dataDirectory(node.name()).toString());
-    config.putObject("http").put("host", LOOPBACK).put("port", node.httpPort());
+    config.put("certificateDirectory", directory.certificateDirectory(node.name()).toString());
+    config
+        .putObject("http")
+        .put("host", LOOPBACK)
+        .put("port", node.httpPort())
+        .put("drainDelay", "1s");
+    ObjectNode catalog = config.putObject("catalog");
+    catalog.putArray("webhookAllowList").add(LOOPBACK);
+    if (node.site().equals(layout.primarySite())) {
+      catalog
+          .putObject("firstAdmin")
+          .put("login", ADMIN_USER)
+          .put("tokenFile", directory.adminTokenFile().toString());
+    }
+    configureFederation(config.putObject("federation"), node.site());
     layout
         .spec()
         .configOverrides()
         .forEach((key, value) -> applyOverride(config, node, key, value));
-    try {
-      LocalFiles.writeText(directory.configFile(node.name()), YAML.writeValueAsString(config));
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
+    return config;
+  }
+
+  private void configureFederation(ObjectNode federation, String site) {
+    String primary = layout.primarySite();
+    List<String> founders = layout.spec().sites();
+    federation.putPOJO("sites", founders.contains(site) ? founders : List.of(primary, site));
+    ObjectNode addresses = federation.putObject("addresses");
+    for (Node peer : layout.listNodes()) {
+      if (site.equals(primary) != peer.site().equals(primary)) {
+        addresses
+            .withObjectProperty(peer.site())
+            .put(peer.name(), LOOPBACK + ":" + layout.linkPort(site, peer));
+      }
     }
+  }
+
+  private List<NodeAddress> listAddresses(String site, int nodeCount) {
+    return layout.listNodes(site).stream().limit(nodeCount).map(this::toNodeAddress).toList();
+  }
+
+  private NodeAddress toNodeAddress(Node node) {
+    String host = layout.spec().isPartitionable() ? node.name() : LOOPBACK;
+    return new NodeAddress(node.name(), host, node.rpcPort(), node.raftPort());
+  }
+
+  /** Resolves the other nodes of the site to the emulator. See {@link Node#gatewayHost}. */
+  private String formatHostsFile(Node node) {
+    String peerNames =
+        layout.listNodes(node.site()).stream()
+            .filter(peer -> !peer.equals(node))
+            .map(Node::name)
+            .collect(joining(" "));
+    return "%s localhost %s%n%s %s%n"
+        .formatted(LOOPBACK, node.name(), node.gatewayHost(), peerNames);
   }
 
   private static void applyOverride(ObjectNode config, Node node, String key, Object value) {

@@ -141,9 +141,13 @@ public final class LocalCluster {
 
   /** Returns once the process is running, without waiting for a quorum. */
   public void startNode(String name) {
+    List<String> jvmOptions = new ArrayList<>(layout.spec().jvmOptions());
+    if (layout.spec().isPartitionable()) {
+      jvmOptions.add("-Djdk.net.hosts.file=" + directory.hostsFile(name));
+    }
     startJvm(
         getNodeProcess(name),
-        layout.spec().jvmOptions(),
+        jvmOptions,
         LegateCommand.class,
         List.of("server", "--config", directory.configFile(name).toString()));
   }

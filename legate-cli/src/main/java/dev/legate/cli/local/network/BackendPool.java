@@ -23,10 +23,6 @@ final class BackendPool {
     this.backends = backends;
   }
 
-  void startProbing() {
-    backends.forEach(backend -> Thread.startVirtualThread(() -> pollReadiness(backend)));
-  }
-
   /**
    * Returns the backends to try for a new connection: the ready ones in round-robin order, then the
    * others, which can at least say why they are not ready. Called by one thread only.
@@ -42,7 +38,8 @@ final class BackendPool {
     return ready;
   }
 
-  private void pollReadiness(InetSocketAddress backend) {
+  /** Runs until the thread is interrupted. */
+  void pollReadiness(InetSocketAddress backend) {
     URI url = URI.create("http://%s:%d".formatted(backend.getHostString(), backend.getPort()));
     RestClient client = new RestClient(url, null).withTimeout(PROBE_TIMEOUT);
     try {

@@ -6,6 +6,7 @@ import static java.nio.channels.SelectionKey.OP_CONNECT;
 import static java.nio.channels.SelectionKey.OP_READ;
 import static java.nio.channels.SelectionKey.OP_WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -16,6 +17,8 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>It is on the path of every push, so it is one event loop with one shared buffer: relaying a
  * message costs one wake-up, one read and one write.
  */
-public final class LoadBalancer {
+public final class LoadBalancer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LoadBalancer.class);
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int BUFFER_BYTES = 256 * 1024;
@@ -36,6 +39,9 @@ public final class LoadBalancer {
   }
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().daemon().name("load-balancer").factory());
   private final Selector selector;
   private final ServerSocketChannel listener;
   private final BackendPool pool;
@@ -48,19 +54,31 @@ public final class LoadBalancer {
     listener.configureBlocking(false).register(selector, OP_ACCEPT, acceptor);
   }
 
-  /** Serves {@code address} until the process exits. */
-  public static void start(InetSocketAddress address, List<InetSocketAddress> backends)
+  public static LoadBalancer start(InetSocketAddress address, List<InetSocketAddress> backends)
       throws IOException {
     BackendPool pool = new BackendPool(backends);
     LoadBalancer balancer = new LoadBalancer(address, pool);
-    pool.startProbing();
-    Thread.ofPlatform().daemon().name("load-balancer").start(balancer::runEventLoop);
+    backends.forEach(backend -> balancer.threads.execute(() -> pool.pollReadiness(backend)));
+    balancer.threads.execute(balancer::runEventLoop);
+    return balancer;
+  }
+
+  public int getPort() {
+    return listener.socket().getLocalPort();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
   }
 
   private void runEventLoop() {
-    try {
-      while (true) {
+    try (selector) {
+      while (!Thread.interrupted()) {
         selector.select(key -> ((EventHandler) key.attachment()).handleEvent(key));
+      }
+      for (SelectionKey key : selector.keys()) {
+        key.channel().close();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -94,7 +112,7 @@ public final class LoadBalancer {
         logger.debug("Backend refused a connection", e);
       }
     }
-    close(client);
+    closeChannel(client);
   }
 
   private void finishConnecting(
@@ -131,8 +149,8 @@ public final class LoadBalancer {
     } catch (IOException e) {
       logger.debug("Connection reset", e);
     }
-    close(inbound.source);
-    close(inbound.destination);
+    closeChannel(inbound.source);
+    closeChannel(inbound.destination);
   }
 
   private static SocketChannel configure(SocketChannel channel) throws IOException {
@@ -140,7 +158,7 @@ public final class LoadBalancer {
     return channel.setOption(TCP_NODELAY, true);
   }
 
-  private static void close(SocketChannel channel) {
+  private static void closeChannel(SocketChannel channel) {
     try {
       channel.close();
     } catch (IOException e) {

@@ -1,0 +1,100 @@
+package dev.legate.testing.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.legate");
+  private static final List<String> LAYERS =
+      List.of("core", "storage", "cluster", "federation", "server", "cli", "testing");
+
+  @Test
+  void eachLayerDependsOnlyOnEarlierLayers() {
+    for (int index = 0; index < LAYERS.size() - 1; index++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(toPackages(List.of(LAYERS.get(index))))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(toPackages(LAYERS.subList(index + 1, LAYERS.size())))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void coreHasNoIoOrThreads() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.legate.core..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.net.http..",
+            "java.util.concurrent..",
+            "org.slf4j..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(io\\.(RandomAccess)?File|net\\.\\w*(Socket|Inet)|lang\\.(Thread|Process)).*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreReadsNoClockAndNoRandomness() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.legate.core..")
+        .should()
+        .callMethodWhere(
+            target(nameMatching("currentTimeMillis|nanoTime|now|random|randomUUID|getenv")))
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.(time\\.(Clock|InstantSource)|.*Random.*)")
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.ratis.., dev.legate.cluster..",
+    "org.rocksdb.., dev.legate.storage..",
+    "io.javalin.., dev.legate.server..",
+  })
+  void libraryIsConfinedToOneModule(String libraryPackage, String modulePackage) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(modulePackage)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackage)
+        .check(CLASSES);
+  }
+
+  @Test
+  void historyCheckerUsesNoServerCode() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.legate.testing.history..", "dev.legate.testing.client..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages(LAYERS.subList(0, LAYERS.indexOf("cli"))))
+        .check(CLASSES);
+  }
+
+  private static String[] toPackages(List<String> layers) {
+    return layers.stream().map(layer -> "dev.legate." + layer + "..").toArray(String[]::new);
+  }
+}
