@@ -82,7 +82,7 @@ public final class CatalogModule implements AutoCloseable {
     new UserRoutes(catalog, users, suspensions).register(routes);
     new CredentialRoutes(catalog, users, sessions).register(routes);
     new OrganizationRoutes(catalog, organizations).register(routes);
-    new TeamRoutes(catalog, authorizer, organizations, projects).register(routes);
+    new TeamRoutes(catalog, organizations, projects).register(routes);
     new ProjectRoutes(catalog, projects).register(routes);
     new ProjectListRoutes(catalog, projects).register(routes);
     new CollaboratorRoutes(catalog, projects).register(routes);

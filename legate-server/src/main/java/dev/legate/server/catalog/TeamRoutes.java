@@ -9,7 +9,6 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateTeam;
-import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectPermissions;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** REST routes for teams, their members and their grants. */
 final class TeamRoutes {
   private final Catalog catalog;
-  private final Authorizer authorizer;
   private final OrganizationService organizations;
   private final ProjectService projects;
 
@@ -33,13 +31,8 @@ final class TeamRoutes {
 
   private record GrantUpdate(@Nullable String permission) {}
 
-  TeamRoutes(
-      Catalog catalog,
-      Authorizer authorizer,
-      OrganizationService organizations,
-      ProjectService projects) {
+  TeamRoutes(Catalog catalog, OrganizationService organizations, ProjectService projects) {
     this.catalog = catalog;
-    this.authorizer = authorizer;
     this.organizations = organizations;
     this.projects = projects;
   }

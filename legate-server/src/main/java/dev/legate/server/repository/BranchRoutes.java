@@ -1,0 +1,202 @@
+package dev.legate.server.repository;
+
+import static dev.legate.server.repository.RepositoryRequest.ADMIN;
+import static dev.legate.server.repository.RepositoryRequest.PATH;
+import static dev.legate.server.repository.RepositoryRequest.READ;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.RefNames;
+import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProtectionService;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** REST routes for branches and their protection. In a protection route, a name is a pattern. */
+final class BranchRoutes {
+  private final ProtectionService protection;
+
+  private record StatusCheck(String context) {
+    StatusCheck {
+      requireNonNull(context);
+    }
+  }
+
+  private record RequiredStatuses(List<String> contexts, List<StatusCheck> checks) {
+    RequiredStatuses {
+      contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
+      checks = List.copyOf(requireNonNullElse(checks, List.of()));
+    }
+  }
+
+  private record RequiredReviews(
+      @Nullable Integer requiredApprovingReviewCount, boolean requireCodeOwnerReviews) {}
+
+  private record ProtectionBody(
+      @Nullable RequiredStatuses requiredStatusChecks,
+      @Nullable RequiredReviews requiredPullRequestReviews,
+      @Nullable Map<String, Object> restrictions,
+      boolean allowForcePushes,
+      boolean allowDeletions,
+      boolean lockBranch) {}
+
+  BranchRoutes(ProtectionService protection) {
+    this.protection = protection;
+  }
+
+  void register(Routes routes, RepositoryRequest.Opener opener) {
+    String branch = PATH + "/branches/<branch>";
+    routes.get(PATH + "/branches", READ, opener.wrap(BranchRoutes::listBranches));
+    routes.get(branch, READ, opener.wrap(BranchRoutes::getBranch));
+    routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
+    routes.put(branch + "/protection", ADMIN, this::putProtection);
+    routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
+    routes.get("/api/legate/v1/repos/{owner}/{repo}/protection-rules", READ, this::listRules);
+  }
+
+  private static void listBranches(RepositoryRequest request) {
+    Optional<Boolean> protectedFilter =
+        request.context().queryParam("protected").map(Boolean::parseBoolean);
+    List<RefState> branches =
+        request.view().refs().list(RefNames.BRANCH_PREFIX).stream()
+            .filter(ref ->
+                protectedFilter.isEmpty()
+                    || protectedFilter.get() == request.view().isProtected(ref.getName()))
+            .toList();
+    request.context().respondPage(branches, ref -> renderBranch(request, ref));
+  }
+
+  private static void getBranch(RepositoryRequest request) throws IOException {
+    String name = request.context().pathParam("branch");
+    RefState ref =
+        request
+            .view()
+            .refs()
+            .find(RefNames.BRANCH_PREFIX + name)
+            .orElseThrow(() -> HttpError.notFound("Branch not found"));
+    ObjectNode json = renderBranch(request, ref);
+    json.set(
+        "commit",
+        request.createCommitJson().renderCommit(request.resolveCommit(ref.getObjectId())));
+    json.putObject("_links")
+        .put("self", getBranchUrl(request.context(), name))
+        .put("html", request.getHtmlUrl() + "/tree/" + CommitJson.escapePath(name));
+    request.context().respond(json);
+  }
+
+  private static void getProtection(RepositoryRequest request) {
+    String name = request.context().pathParam("branch");
+    List<ProtectionRule> rules = request.view().listProtectionRules(RefNames.BRANCH_PREFIX + name);
+    if (rules.isEmpty()) {
+      throw HttpError.notFound("Branch not protected");
+    }
+    request.context().respond(renderProtection(request.context(), name, rules));
+  }
+
+  private void putProtection(RequestContext request) {
+    ProtectionBody body = request.readBody(ProtectionBody.class);
+    if (body.restrictions() != null
+        || body.allowForcePushes()
+        || body.allowDeletions()
+        || body.lockBranch()) {
+      throw HttpError.invalid(
+          "restrictions, allow_force_pushes, allow_deletions and lock_branch are not supported");
+    }
+    ProtectionRule.Builder rule =
+        ProtectionRule.newBuilder().setPattern(request.pathParam("branch"));
+    RequiredStatuses statuses = body.requiredStatusChecks();
+    if (statuses != null) {
+      Stream.concat(
+              statuses.contexts().stream(), statuses.checks().stream().map(StatusCheck::context))
+          .distinct()
+          .forEach(rule::addRequiredStatuses);
+    }
+    RequiredReviews reviews = body.requiredPullRequestReviews();
+    if (reviews != null) {
+      rule.setRequiredApprovals(requireNonNullElse(reviews.requiredApprovingReviewCount(), 1))
+          .setRequireCodeOwners(reviews.requireCodeOwnerReviews());
+    }
+    protection.putRule(request.access(), rule.build(), request.requestId());
+    request.respond(renderProtection(request, rule.getPattern(), List.of(rule.build())));
+  }
+
+  private void deleteProtection(RequestContext request) {
+    protection.deleteRule(request.access(), request.pathParam("branch"), request.requestId());
+    request.respondNoContent();
+  }
+
+  private void listRules(RequestContext request) {
+    request.respondPage(
+        protection.listRules(request.access()),
+        rule ->
+            renderProtection(request, rule.getPattern(), List.of(rule))
+                .put("pattern", rule.getPattern()));
+  }
+
+  private static ObjectNode renderBranch(RepositoryRequest request, RefState ref) {
+    String name = RefNames.shortenBranch(ref.getName());
+    List<ProtectionRule> rules = request.view().listProtectionRules(ref.getName());
+    ObjectNode json =
+        Json.object()
+            .put("name", name)
+            .put("site", request.view().leases().getOwner(ref.getName()))
+            .put("protected", !rules.isEmpty())
+            .put("protection_url", getBranchUrl(request.context(), name) + "/protection");
+    json.putObject("commit")
+        .put("sha", ref.getObjectId())
+        .put("url", request.getApiUrl() + "/commits/" + ref.getObjectId());
+    return json.set("protection", renderProtection(request.context(), name, rules));
+  }
+
+  /** Renders the combined effect of {@code rules}, all of which a merge must satisfy. */
+  private static ObjectNode renderProtection(
+      RequestContext request, String name, List<ProtectionRule> rules) {
+    String url = getBranchUrl(request, name) + "/protection";
+    ObjectNode json = Json.object().put("url", url).put("enabled", !rules.isEmpty());
+    ObjectNode statuses =
+        json.putObject("required_status_checks")
+            .put("url", url + "/required_status_checks")
+            .put("contexts_url", url + "/required_status_checks/contexts")
+            .put("strict", false);
+    ArrayNode contexts = statuses.putArray("contexts");
+    ArrayNode checks = statuses.putArray("checks");
+    for (String context :
+        rules.stream()
+            .flatMap(rule -> rule.getRequiredStatusesList().stream())
+            .distinct()
+            .toList()) {
+      contexts.add(context);
+      checks.addObject().put("context", context).putNull("app_id");
+    }
+    json.putObject("required_pull_request_reviews")
+        .put("url", url + "/required_pull_request_reviews")
+        .put("dismiss_stale_reviews", true)
+        .put(
+            "require_code_owner_reviews",
+            rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
+        .put(
+            "required_approving_review_count",
+            rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0));
+    json.putObject("allow_force_pushes").put("enabled", rules.isEmpty());
+    json.putObject("allow_deletions").put("enabled", rules.isEmpty());
+    return json;
+  }
+
+  private static String getBranchUrl(RequestContext request, String name) {
+    return GitHubJson.from(request).getApiUrl(request.access().project())
+        + "/branches/"
+        + CommitJson.escapePath(name);
+  }
+}

@@ -1,0 +1,226 @@
+package dev.legate.server.repository;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.legate.server.repository.RepositoryRequest.PATH;
+import static dev.legate.server.repository.RepositoryRequest.WRITE;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.RefNames;
+import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.browse.TreeEntry;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.dircache.DirCache;
+import org.eclipse.jgit.dircache.DirCacheBuilder;
+import org.eclipse.jgit.dircache.DirCacheEditor;
+import org.eclipse.jgit.dircache.DirCacheEntry;
+import org.eclipse.jgit.dircache.InvalidPathException;
+import org.eclipse.jgit.errors.DirCacheNameConflictException;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.jspecify.annotations.Nullable;
+
+/** REST routes that create, replace or delete one file with a commit. */
+final class FileWriteRoutes {
+  private final RefWriter writer;
+
+  private record Person(String name, String email) {
+    Person {
+      requireNonNull(name);
+      requireNonNull(email);
+    }
+
+    PersonIdent toIdent() {
+      return new PersonIdent(name, email);
+    }
+  }
+
+  /**
+   * {@code sha} names the blob that the client expects to replace, and is absent for a new file.
+   */
+  private record FileBody(
+      @Nullable String message,
+      @Nullable String content,
+      @Nullable String sha,
+      @Nullable String branch,
+      @Nullable Person author,
+      @Nullable Person committer) {}
+
+  FileWriteRoutes(RefWriter writer) {
+    this.writer = writer;
+  }
+
+  void register(Routes routes, RepositoryRequest.Opener opener) {
+    routes.put(PATH + "/contents/<path>", WRITE, opener.wrap(this::putFile));
+    routes.delete(PATH + "/contents/<path>", WRITE, opener.wrap(this::deleteFile));
+  }
+
+  private void putFile(RepositoryRequest request) throws IOException {
+    FileBody body = request.context().readBody(FileBody.class);
+    byte[] content = decodeContent(body);
+    try (WritableQuarantine quarantine = request.project().objects().newQuarantine()) {
+      ObjectId blobId = quarantine.inserter().insert(Constants.OBJ_BLOB, content);
+      CommitInfo commit = commitFile(request, body, quarantine, blobId);
+      TreeEntry entry =
+          new TreeEntry(request.context().pathParam("path"), FileMode.REGULAR_FILE, blobId);
+      ObjectNode json = Json.object();
+      json.set("content", ContentRoutes.renderEntry(request, commit.id(), entry, content.length));
+      json.set("commit", request.createCommitJson().renderGitCommit(commit));
+      request.context().respond(body.sha() == null ? 201 : 200, json);
+    }
+  }
+
+  private void deleteFile(RepositoryRequest request) throws IOException {
+    RequestContext context = request.context();
+    // github-api for Java sends the parameters of a DELETE in the query.
+    FileBody body =
+        context
+            .queryParam("sha")
+            .map(sha ->
+                new FileBody(
+                    context.http().queryParam("message"),
+                    null,
+                    sha,
+                    context.http().queryParam("branch"),
+                    null,
+                    null))
+            .orElseGet(() -> context.readBody(FileBody.class));
+    try (WritableQuarantine quarantine = request.project().objects().newQuarantine()) {
+      CommitInfo commit = commitFile(request, body, quarantine, null);
+      context.respond(
+          Json.object()
+              .putNull("content")
+              .set("commit", request.createCommitJson().renderGitCommit(commit)));
+    }
+  }
+
+  /** Commits the file with the content {@code blobId}, or its deletion if that is null. */
+  private CommitInfo commitFile(
+      RepositoryRequest request,
+      FileBody body,
+      WritableQuarantine quarantine,
+      @Nullable ObjectId blobId)
+      throws IOException {
+    Optional<RefChange> earlierChange = RefWriter.findEarlierChange(request);
+    if (earlierChange.isPresent()) {
+      return request.resolveCommit(earlierChange.get().getNewId());
+    }
+    String branch =
+        RefNames.shortenBranch(requireNonNullElse(body.branch(), request.getDefaultBranch()));
+    String refName = RefNames.BRANCH_PREFIX + branch;
+    String oldId = request.view().refs().getObjectId(refName);
+    if (oldId.isEmpty() && !branch.equals(request.getDefaultBranch())) {
+      throw HttpError.notFound("Branch not found: " + branch);
+    }
+    try (ObjectReader reader = quarantine.newReader();
+        RevWalk walk = new RevWalk(reader)) {
+      CommitBuilder commit = describeCommit(request, body);
+      DirCache index = DirCache.newInCore();
+      if (!oldId.isEmpty()) {
+        RevCommit parent = walk.parseCommit(ObjectId.fromString(oldId));
+        commit.setParentId(parent);
+        index = DirCache.read(reader, parent.getTree());
+      }
+      replaceEntry(index, request.context().pathParam("path"), body.sha(), blobId);
+      commit.setTreeId(index.writeTree(quarantine.inserter()));
+      ObjectId commitId = quarantine.inserter().insert(commit);
+      writer.updateRef(
+          request,
+          RefUpdate.newBuilder()
+              .setName(refName)
+              .setOldId(oldId)
+              .setNewId(commitId.name())
+              .setFastForward(true),
+          quarantine.payload(List.of(commitId)));
+      return CommitInfo.from(walk.parseCommit(commitId));
+    }
+  }
+
+  private static CommitBuilder describeCommit(RepositoryRequest request, FileBody body) {
+    String message = nullToEmpty(body.message()).strip();
+    if (message.isEmpty()) {
+      throw HttpError.invalid("message is required");
+    }
+    PersonIdent committer =
+        body.committer() == null ? request.createCallerIdent() : body.committer().toIdent();
+    CommitBuilder commit = new CommitBuilder();
+    commit.setMessage(message + "\n");
+    commit.setCommitter(committer);
+    commit.setAuthor(body.author() == null ? committer : body.author().toIdent());
+    return commit;
+  }
+
+  private static void replaceEntry(
+      DirCache index, String path, @Nullable String expectedSha, @Nullable ObjectId blobId) {
+    DirCacheEntry previous = index.getEntry(path);
+    if (previous == null && (blobId == null || expectedSha != null)) {
+      throw HttpError.notFound("No file named " + path);
+    }
+    if (previous != null) {
+      if (expectedSha == null) {
+        throw HttpError.invalid("sha is required, because %s exists".formatted(path));
+      }
+      if (!previous.getObjectId().name().equalsIgnoreCase(expectedSha)) {
+        throw new RefusedException(
+            Code.CONFLICT, "%s does not match %s".formatted(path, expectedSha));
+      }
+      DirCacheEditor editor = index.editor();
+      editor.add(new DirCacheEditor.DeletePath(path));
+      editor.finish();
+    }
+    if (blobId != null) {
+      addEntry(
+          index, path, previous == null ? FileMode.REGULAR_FILE : previous.getFileMode(), blobId);
+    }
+  }
+
+  private static void addEntry(DirCache index, String path, FileMode mode, ObjectId blobId) {
+    if (mode.getObjectType() != Constants.OBJ_BLOB) {
+      throw HttpError.invalid(path + " is a submodule");
+    }
+    try {
+      DirCacheEntry entry = new DirCacheEntry(path);
+      entry.setFileMode(mode);
+      entry.setObjectId(blobId);
+      DirCacheBuilder builder = index.builder();
+      builder.add(entry);
+      IntStream.range(0, index.getEntryCount()).mapToObj(index::getEntry).forEach(builder::add);
+      builder.finish();
+    } catch (InvalidPathException | DirCacheNameConflictException e) {
+      throw HttpError.invalid(
+          "The path is invalid, or conflicts with a file or directory: " + path);
+    }
+  }
+
+  private static byte[] decodeContent(FileBody body) {
+    if (body.content() == null) {
+      throw HttpError.invalid("content is required");
+    }
+    try {
+      return Base64.getDecoder().decode(CharMatcher.whitespace().removeFrom(body.content()));
+    } catch (IllegalArgumentException e) {
+      throw HttpError.invalid("content is not valid Base64");
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.legate.server.repository;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.base.CharMatcher;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.stream.LogView;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.HttpError;
+import java.util.Optional;
+import org.eclipse.jgit.lib.Repository;
+
+/** Updates one ref with the same command, and so under the same rules, as a push. */
+final class RefWriter {
+  private final Federation federation;
+
+  RefWriter(Federation federation) {
+    this.federation = federation;
+  }
+
+  /** Returns what an earlier request with the same {@code Idempotency-Key} changed. */
+  static Optional<RefChange> findEarlierChange(RepositoryRequest request) {
+    LogView log = request.view().log();
+    return log.findResult(request.context().requestId())
+        .flatMap(result -> log.findIndexEntry(result.getSite(), result.getSequence()))
+        .flatMap(entry -> log.find(entry.getPosition()))
+        .flatMap(
+            logged -> logged.record().getChangesList().stream().filter(Change::hasRef).findFirst())
+        .map(Change::getRef);
+  }
+
+  void updateRef(RepositoryRequest request, RefUpdate.Builder update, ObjectPayload objects) {
+    ProjectAccess access = request.context().access();
+    access.require(Permission.WRITE);
+    String name = update.getName();
+    if (!Repository.isValidRefName(name)
+        || CharMatcher.javaIsoControl().matchesAnyOf(name)
+        || RefNames.isUpload(name)) {
+      throw HttpError.invalid("Not a valid ref name: " + name);
+    }
+    requireAccepted(
+        federation.execute(
+            access
+                .newCommand(request.context().requestId())
+                .setObjects(objects)
+                .setPush(Push.newBuilder().addUpdates(update))
+                .build()));
+  }
+}

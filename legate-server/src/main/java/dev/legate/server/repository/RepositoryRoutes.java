@@ -1,0 +1,28 @@
+package dev.legate.server.repository;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.browse.BrowseService;
+import dev.legate.server.catalog.ProtectionService;
+import dev.legate.server.diff.DiffService;
+import dev.legate.server.http.Routes;
+
+/** Registers the routes of this package. */
+public final class RepositoryRoutes {
+  private RepositoryRoutes() {}
+
+  public static void register(
+      Routes routes,
+      SiteCluster cluster,
+      Federation federation,
+      ProtectionService protection,
+      DiffService diffs) {
+    RepositoryRequest.Opener opener = new RepositoryRequest.Opener(cluster, new BrowseService());
+    RefWriter writer = new RefWriter(federation);
+    new BranchRoutes(protection).register(routes, opener);
+    new RefRoutes(writer).register(routes, opener);
+    new CommitRoutes(diffs).register(routes, opener);
+    ContentRoutes.register(routes, opener);
+    new FileWriteRoutes(writer).register(routes, opener);
+  }
+}
