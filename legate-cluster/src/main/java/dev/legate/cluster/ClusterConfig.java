@@ -8,7 +8,7 @@ import java.time.Duration;
  * Tunables of replication inside a site.
  *
  * @param electionTimeout silence after which a follower may stand for election; the actual delay is
- *     random, up to twice as long
+ *     random, up to three times as long
  * @param requestTimeout how long a read or a write waits for a shard's majority
  * @param maxCatalogStaleness age of the local catalog beyond which a node refuses to use it, and so
  *     the longest time for which a credential revoked at this site can still work
@@ -29,7 +29,7 @@ public record ClusterConfig(
     checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
     checkAtLeast("requestTimeout", requestTimeout, electionTimeout.multipliedBy(4));
     checkAtLeast("maxCatalogStaleness", maxCatalogStaleness, Duration.ofSeconds(1));
-    checkAtLeast("maxQueuedBytes", maxQueuedBytes, 2L * SiteCluster.MAX_COMMAND_BYTES);
+    checkAtLeast("maxQueuedBytes", maxQueuedBytes, 4L * SiteCluster.MAX_COMMAND_BYTES);
     checkAtLeast("raftLogRetentionBytes", raftLogRetentionBytes, 64L << 10);
     checkAtLeast("payloadRetention", payloadRetention, Duration.ofSeconds(1));
     checkAtLeast("recordRetention", recordRetention, payloadRetention);
@@ -41,7 +41,7 @@ public record ClusterConfig(
         Duration.ofSeconds(10),
         Duration.ofSeconds(5),
         64L << 20,
-        64L << 20,
+        32L << 20,
         Duration.ofDays(7),
         Duration.ofDays(400));
   }

@@ -1,24 +1,314 @@
 package dev.legate.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.ConsensusNode;
+import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcClient;
+import dev.legate.cluster.rpc.RpcServer;
+import dev.legate.cluster.shard.CatalogCopy;
+import dev.legate.cluster.shard.LeaderDuties;
+import dev.legate.cluster.shard.Listeners;
+import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.PeerRepairSource;
+import dev.legate.cluster.shard.Shard;
+import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.cluster.shard.TransferService;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.cluster.topology.ProjectDirectory;
+import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.cluster.topology.TopologyController;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.NodeStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** One node's part of a site. */
-public abstract class ClusterNode implements SiteCluster, AutoCloseable {
+public final class ClusterNode implements SiteCluster, AutoCloseable {
+  /** After this, a shard that is still waiting no longer keeps the node from serving the others. */
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final RpcServer rpcServer;
+  private final ShardRegistry shards;
+  private final CatalogCopy catalog;
+  private final ProjectDirectory projectDirectory;
+  private final LeaderDuties leaderDuties;
+  private final List<PeriodicTask> tasks;
+  private final Deadline startupDeadline = Deadline.after(STARTUP_TIMEOUT);
+  private volatile boolean startedUp;
+  private volatile boolean draining;
+
+  private ClusterNode(
+      NodeContext context, ProjectView localCatalog, Optional<Topology> foundingTopology)
+      throws IOException {
+    this.context = context;
+    NodeSettings settings = context.settings();
+    rpcServer =
+        new RpcServer(
+            settings.site(),
+            new InetSocketAddress(settings.bindHost(), settings.self().rpcPort()),
+            settings.tls());
+    shards = new ShardRegistry(context);
+    catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
+    projectDirectory = new ProjectDirectory(this, localCatalog);
+    leaderDuties = new LeaderDuties(context, shards);
+    new TransferService(shards).register(rpcServer);
+    context.store().setRepairSource(new PeerRepairSource(context, shards));
+    TopologyController controller =
+        new TopologyController(
+            this,
+            context.topology(),
+            context.consensus(),
+            id -> shards.get(id).client(),
+            foundingTopology);
+    tasks =
+        List.of(
+            new PeriodicTask(
+                "catalog-refresh",
+                context.config().maxCatalogStaleness().dividedBy(10),
+                catalog::sync),
+            new PeriodicTask("replica-placement", Duration.ofMillis(100), shards::reconcile),
+            new PeriodicTask("topology-controller", Duration.ofMillis(200), controller::advance),
+            new PeriodicTask("leader-duties", Duration.ofMillis(250), leaderDuties::advance),
+            new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
+            new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs));
+  }
+
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
   public static ClusterNode open(
       NodeSettings settings, ClusterConfig config, NodeStore store, MeterRegistry meters)
       throws IOException {
-    throw new UnsupportedOperationException();
+    NodeIdentity certified = settings.tls().readIdentity();
+    if (!certified.equals(settings.identity())) {
+      throw new IOException(
+          "%s was issued to %s, but this node is %s"
+              .formatted(
+                  settings.tls().certificate(),
+                  certified.toDnsName(),
+                  settings.identity().toDnsName()));
+    }
+    DataDirectoryOwner.claim(settings);
+    ProjectView localCatalog =
+        new ProjectView(
+            store.openShard(METADATA_SHARD_ID).reader(), settings.site(), ProjectView.CATALOG_ID);
+    SiteTopology topology = new SiteTopology(settings, localCatalog);
+    NodeContext context =
+        new NodeContext(
+            settings,
+            config,
+            store,
+            new ConsensusNode(settings, config, topology),
+            topology,
+            new RpcClient(settings.tls()),
+            new Listeners(),
+            meters);
+    return new ClusterNode(context, localCatalog, SiteBootstrap.resume(context));
   }
 
   /** Opens the ports and begins recovery, without waiting for other nodes. */
-  public abstract void start() throws IOException;
+  public void start() throws IOException {
+    context.consensus().start();
+    shards.start();
+    rpcServer.start();
+    tasks.forEach(PeriodicTask::start);
+  }
 
   /** Hands the shards that this node leads to other nodes, ahead of a planned stop. */
-  public abstract void drain();
+  public void drain() {
+    draining = true;
+    leaderDuties.drain();
+  }
 
   @Override
-  public abstract void close();
+  public void close() {
+    draining = true;
+    rpcServer.close();
+    context.rpcClient().close();
+    context.consensus().close();
+    tasks.forEach(PeriodicTask::close);
+    shards.close();
+  }
+
+  @Override
+  public String site() {
+    return context.settings().site();
+  }
+
+  @Override
+  public String nodeName() {
+    return context.nodeName();
+  }
+
+  @Override
+  public CommandResult submit(Command command) {
+    return submitToShard(List.of(command)).getFirst();
+  }
+
+  @Override
+  public List<CommandResult> submitAll(List<Command> commands) {
+    List<Integer> shardIds;
+    try {
+      shardIds =
+          projectDirectory.getShardIds(commands.stream().map(Command::getProjectId).toList());
+    } catch (RefusedException e) {
+      return context.refuseAll(commands.size(), e);
+    }
+    ListMultimap<Integer, Command> commandsByShard = ArrayListMultimap.create();
+    Streams.forEachPair(shardIds.stream(), commands.stream(), commandsByShard::put);
+    Map<Integer, Iterator<CommandResult>> results =
+        Parallel.computeAll(
+            commandsByShard.keySet(), id -> submitToShard(commandsByShard.get(id)).iterator());
+    return shardIds.stream().map(id -> requireNonNull(results.get(id)).next()).toList();
+  }
+
+  @Override
+  public void replicateFiles(long projectId, ObjectPayload payload) {
+    getShardOf(projectId).replicateFiles(projectId, payload);
+  }
+
+  @Override
+  public ProjectHandle read(long projectId) {
+    return new ProjectHandle(getShardOf(projectId).read(), projectId);
+  }
+
+  @Override
+  public ProjectHandle readStale(long projectId) {
+    return new ProjectHandle(getShardOf(projectId).readStale(), projectId);
+  }
+
+  @Override
+  public ShardHandle readShard(int shardId) {
+    return shards.get(shardId).read();
+  }
+
+  @Override
+  public ShardHandle readShardStale(int shardId) {
+    return shards.get(shardId).readStale();
+  }
+
+  @Override
+  public ProjectView catalog() {
+    return catalog.get();
+  }
+
+  @Override
+  @CanIgnoreReturnValue
+  public ProjectView syncCatalog() {
+    return catalog.sync();
+  }
+
+  @Override
+  public boolean isLocal(long projectId) {
+    return projectId == ProjectView.CATALOG_ID || getShardOf(projectId).isServing();
+  }
+
+  @Override
+  public ShardLocation locate(long projectId) {
+    return getShardOf(projectId).locate();
+  }
+
+  @Override
+  public List<ShardLocation> listShards() {
+    return shards.list().stream()
+        .filter(shard -> !context.topology().getPlacement(shard.id()).getCreating())
+        .map(Shard::locate)
+        .toList();
+  }
+
+  @Override
+  public List<NodeAddress> listNodes() {
+    return context.topology().listNodes();
+  }
+
+  @Override
+  public boolean isLeader(int shardId) {
+    return shards.get(shardId).isLeader();
+  }
+
+  @Override
+  public boolean isReady() {
+    if (draining || !catalog.isCurrent()) {
+      return false;
+    }
+    Topology topology = context.topology().get();
+    if (!startedUp && !Placements.listProjectShards(topology).isEmpty()) {
+      startedUp =
+          startupDeadline.isExpired()
+              || topology.getShardsList().stream().allMatch(this::hasStartedUp);
+    }
+    return startedUp && Placements.findNode(topology, nodeName()).isPresent();
+  }
+
+  @Override
+  public void addRecordListener(RecordListener listener) {
+    context.listeners().addRecordListener(listener);
+  }
+
+  @Override
+  public void addLeadershipListener(LeadershipListener listener) {
+    context.listeners().addLeadershipListener(listener);
+  }
+
+  @Override
+  public RpcServer rpcServer() {
+    return rpcServer;
+  }
+
+  @Override
+  public RpcClient rpcClient() {
+    return context.rpcClient();
+  }
+
+  @Override
+  public RpcChannel getChannel(String nodeName, String purpose) {
+    return context.getChannel(nodeName, purpose);
+  }
+
+  private Shard getShardOf(long projectId) {
+    return shards.get(projectDirectory.getShardId(projectId));
+  }
+
+  private List<CommandResult> submitToShard(List<Command> commands) {
+    Shard shard;
+    try {
+      shard = getShardOf(commands.getFirst().getProjectId());
+      // An entry that named a file which no replica has would stop the shard.
+      commands.forEach(command -> replicateFiles(command.getProjectId(), command.getObjects()));
+    } catch (RefusedException e) {
+      return context.refuseAll(commands.size(), e);
+    }
+    return shard.submit(commands);
+  }
+
+  private boolean hasStartedUp(ShardPlacement placement) {
+    return !placement.getCreating()
+        && (placement.getTargetMembersCount() > 0
+            || !placement.getMembersList().contains(nodeName())
+            || shards.get(placement.getId()).isServing());
+  }
+
+  private void refreshLeaders() {
+    shards.list().forEach(shard -> shard.client().refreshLeader());
+  }
 }

@@ -3,6 +3,7 @@ package dev.legate.cluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
+import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.ShardStore;
@@ -21,6 +22,11 @@ public final class ShardHandle implements AutoCloseable {
 
   public KeyValueReader reader() {
     return snapshot.reader();
+  }
+
+  /** Returns the last log entry that the snapshot includes. */
+  public LogPosition position() {
+    return snapshot.position();
   }
 
   public ShardView view() {

@@ -34,9 +34,7 @@ public interface SiteCluster {
    * @return the result; a refusal, including {@code OVERLOADED} and {@code UNAVAILABLE}, is final
    * @throws OutcomeUnknownException if the timeout passed while the command could still commit
    */
-  default CommandResult submit(Command command) {
-    return submitAll(List.of(command)).getFirst();
-  }
+  CommandResult submit(Command command);
 
   /**
    * Commits the commands of each shard in order and in as few log entries as possible. Each command
@@ -88,7 +86,7 @@ public interface SiteCluster {
   /** Returns whether this node believes that it leads the shard. No safety rule may rely on it. */
   boolean isLeader(int shardId);
 
-  /** Returns whether this node has a current catalog and knows a leader for each of its shards. */
+  /** Returns whether this node has caught up since its start, and has a current catalog. */
   boolean isReady();
 
   void addRecordListener(RecordListener listener);

@@ -1,0 +1,2 @@
+/** Deadlines, shared calls and periodic tasks. */
+package dev.legate.cluster.concurrent;

@@ -1,0 +1,47 @@
+package dev.legate.cluster.raft;
+
+import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ProposalReply;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** This node's member of one Raft group. */
+public interface ConsensusGroup extends AutoCloseable {
+  MemberStatus getStatus() throws IOException;
+
+  /** Replicates and applies one entry, if this member is the leader. */
+  ProposalReply propose(byte[] content, Duration timeout);
+
+  /**
+   * Returns applied entries that follow {@code position}, or empty if the log does not hold that
+   * position.
+   */
+  Optional<List<CommittedEntry>> readEntriesAfter(LogPosition position) throws IOException;
+
+  /** Returns once {@code members} are the committed membership. Leader only. */
+  void changeMembers(List<String> members, Duration timeout) throws IOException;
+
+  void transferLeadership(String successor) throws IOException;
+
+  /** Stops this member from standing for election. */
+  void startDraining();
+
+  /** Drops entries up to {@code index}, whose effects must be durable elsewhere on this node. */
+  void purgeLog(long index);
+
+  /** Returns what this member is waiting for before it votes, or empty once it has recovered. */
+  Optional<String> describeRecovery();
+
+  /** Returns whether the leader has purged entries that this member lacks. */
+  boolean needsSnapshot();
+
+  /** Returns why this member has stopped working. It must then be closed and opened again. */
+  Optional<Throwable> findFailure();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,144 @@
+package dev.legate.cluster.raft;
+
+import dev.legate.cluster.ClusterConfig;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's Raft port, and the groups that it serves. */
+public final class ConsensusNode implements AutoCloseable {
+  /** Long enough for a TLS handshake between two cold, busy JVMs. */
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Logger logger = LoggerFactory.getLogger(ConsensusNode.class);
+
+  private final NodeSettings settings;
+  private final ClusterConfig config;
+  private final PeerDirectory peers;
+  private final PeerClient client;
+  private final PeerServer server;
+  private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
+  // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
+  private final Executor executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+
+  public ConsensusNode(NodeSettings settings, ClusterConfig config, PeerDirectory peers)
+      throws IOException {
+    this.settings = settings;
+    this.config = config;
+    this.peers = peers;
+    SSLContext tls = settings.tls().createSslContext();
+    client = new PeerClient(settings.site(), tls, peers);
+    server = new PeerServer(settings.site(), tls, this::handleRequest);
+  }
+
+  public void start() throws IOException {
+    client.start();
+    server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
+  }
+
+  public String nodeName() {
+    return settings.self().name();
+  }
+
+  /** Runs short blocking calls on platform threads, which Git work cannot starve. */
+  public Executor executor() {
+    return executor;
+  }
+
+  public GroupDirectory getDirectory(int groupId) {
+    return new GroupDirectory(settings.dataDirectory(), groupId);
+  }
+
+  /** Starts this node's member, in recovery. The group's directory must exist. */
+  public ConsensusGroup openGroup(int groupId, LogApplier applier, boolean preferredLeader)
+      throws IOException {
+    RatisGroup group = new RatisGroup(this, groupId, applier, preferredLeader);
+    groups.put(groupId, group);
+    group.startMonitor();
+    return group;
+  }
+
+  /** Returns the status of a group's member on any node, or empty if that node does not answer. */
+  public Optional<MemberStatus> tryFetchStatus(String node, int groupId) {
+    try {
+      PeerRequest request = new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId);
+      return Optional.of(
+          node.equals(nodeName())
+              ? getLocalStatus(groupId)
+              : MemberStatus.parseFrom(client.call(node, request, CALL_TIMEOUT)));
+    } catch (IOException e) {
+      logger.debug("Shard {}: {} reports no status", groupId, node, e);
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    client.close();
+  }
+
+  ClusterConfig config() {
+    return config;
+  }
+
+  PeerDirectory peers() {
+    return peers;
+  }
+
+  PeerClient client() {
+    return client;
+  }
+
+  Optional<RatisGroup> findGroup(int groupId) {
+    return Optional.ofNullable(groups.get(groupId));
+  }
+
+  void removeGroup(int groupId, RatisGroup group) {
+    groups.remove(groupId, group);
+  }
+
+  private byte[] handleRequest(PeerRequest request) throws IOException {
+    int groupId = request.groupId();
+    return switch (request.operation()) {
+      case GET_STATUS -> getLocalStatus(groupId).toByteArray();
+      case PROPOSE ->
+          getGroup(groupId)
+              .propose(request.content().toByteArray(), config.requestTimeout())
+              .toByteArray();
+      case APPEND_ENTRIES -> getGroup(groupId).endpoint().receiveEntries(request.content());
+      case REQUEST_VOTE -> getGroup(groupId).endpoint().receiveVoteRequest(request.content());
+      case START_ELECTION -> getGroup(groupId).endpoint().receiveElectionRequest(request.content());
+      case REQUIRE_SNAPSHOT ->
+          getGroup(groupId).endpoint().receiveSnapshotNotice(request.content());
+    };
+  }
+
+  private MemberStatus getLocalStatus(int groupId) throws IOException {
+    // A log that exists but is not open must not be reported as empty.
+    if (!groups.containsKey(groupId) && !getDirectory(groupId).exists()) {
+      return MemberStatus.newBuilder()
+          .setNode(nodeName())
+          .setLastIndex(LogPosition.NONE.index())
+          .build();
+    }
+    return getGroup(groupId).getStatus();
+  }
+
+  private RatisGroup getGroup(int groupId) throws IOException {
+    return findGroup(groupId)
+        .orElseThrow(() -> new IOException("shard " + groupId + " is not open"));
+  }
+}

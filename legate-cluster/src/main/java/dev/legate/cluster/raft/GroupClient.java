@@ -1,0 +1,165 @@
+package dev.legate.cluster.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.SharedCall;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ProposalReply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reaches a group's leader from any node of the site, through elections. */
+public final class GroupClient {
+  private static final Logger logger = LoggerFactory.getLogger(GroupClient.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(5);
+
+  private final ConsensusNode consensus;
+  private final int groupId;
+
+  private final SharedCall<Optional<MemberStatus>> confirmation;
+  private final AtomicBoolean refreshing = new AtomicBoolean();
+  private volatile Optional<String> confirmedLeader = Optional.empty();
+  private volatile Optional<String> fastestPeer = Optional.empty();
+
+  public GroupClient(ConsensusNode consensus, int groupId) {
+    this.consensus = consensus;
+    this.groupId = groupId;
+    this.confirmation = new SharedCall<>(this::pollForLeader, consensus.executor());
+  }
+
+  /** Returns the last known leader, without blocking. */
+  public Optional<String> findLeader() {
+    return findLeaderOfLocalMember().or(() -> confirmedLeader);
+  }
+
+  /**
+   * Returns the status of a leader that a quorum confirmed after this call began, or empty at the
+   * deadline. Its term and commit index are the read index of a linearizable read.
+   *
+   * <p>A member needs one round trip, because it counts towards the quorum itself. Ratis's own read
+   * index is not used: it skips the confirmation while the commit index is unchanged, so a deposed
+   * leader would answer with old data.
+   */
+  public Optional<MemberStatus> confirmLeader(Deadline deadline) {
+    try {
+      while (!deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
+        Optional<MemberStatus> leader =
+            confirmation.runOrJoin().get(deadline.getRemaining().toNanos(), NANOSECONDS);
+        if (leader.isPresent()) {
+          return leader;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (TimeoutException e) {
+      logger.debug("No leader was confirmed: groupId={}", groupId);
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("Cannot confirm the leader: groupId=" + groupId, e);
+    }
+    return Optional.empty();
+  }
+
+  /** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
+  public void refreshLeader() {
+    if (findLeaderOfLocalMember().isEmpty() && refreshing.compareAndSet(false, true)) {
+      consensus
+          .executor()
+          .execute(() -> {
+            try {
+              pollForLeader();
+            } finally {
+              refreshing.set(false);
+            }
+          });
+    }
+  }
+
+  /**
+   * Proposes {@code content} until it commits or the deadline passes. It may commit more than once.
+   * The outcome is {@code NOT_ACCEPTED} only if that of every attempt was.
+   */
+  public ProposalReply propose(byte[] content, Deadline deadline) {
+    ProposalReply failure = RatisGroup.NOT_ACCEPTED;
+    Optional<String> leader = findLeader();
+    while (!deadline.isExpired()) {
+      if (leader.isPresent()) {
+        ProposalReply reply = proposeTo(leader.get(), content, deadline.getRemaining());
+        if (reply.getOutcome() == ProposalReply.Outcome.COMMITTED) {
+          return reply;
+        }
+        if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
+          failure = reply;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+      leader = confirmLeader(deadline).map(MemberStatus::getNode);
+    }
+    return failure;
+  }
+
+  private ProposalReply proposeTo(String leader, byte[] content, Duration timeout) {
+    if (leader.equals(consensus.nodeName())) {
+      return consensus
+          .findGroup(groupId)
+          .map(group -> group.propose(content, timeout))
+          .orElse(RatisGroup.NOT_ACCEPTED);
+    }
+    try {
+      PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
+      Duration attemptTimeout = Comparators.min(timeout, ConsensusNode.CALL_TIMEOUT);
+      return ProposalReply.parseFrom(
+          consensus.client().call(leader, request, attemptTimeout, () -> isReplaced(leader)));
+    } catch (PeerClient.NotSentException e) {
+      return RatisGroup.NOT_ACCEPTED;
+    } catch (IOException e) {
+      logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, e);
+      return RatisGroup.UNKNOWN;
+    }
+  }
+
+  private boolean isReplaced(String leader) {
+    refreshLeader();
+    return !findLeader().orElse(leader).equals(leader);
+  }
+
+  private Optional<String> findLeaderOfLocalMember() {
+    return consensus.findGroup(groupId).flatMap(RatisGroup::findLeader);
+  }
+
+  @CanIgnoreReturnValue
+  private Optional<MemberStatus> pollForLeader() {
+    Optional<String> firstChoice =
+        findLeaderOfLocalMember()
+            .flatMap(
+                leader -> leader.equals(consensus.nodeName()) ? fastestPeer : Optional.of(leader));
+    Optional<MemberStatus> leader =
+        new StatusPoll(consensus, groupId)
+            .pollUntil(this::evaluateStatuses, firstChoice, Deadline.after(Duration.ofSeconds(1)));
+    confirmedLeader = leader.map(MemberStatus::getNode);
+    return leader;
+  }
+
+  private Optional<MemberStatus> evaluateStatuses(Map<String, MemberStatus> statuses) {
+    Optional<MemberStatus> leader = Quorums.findConfirmedLeader(statuses);
+    if (leader.isPresent()) {
+      fastestPeer =
+          statuses.values().stream()
+              .filter(MemberStatus::getTermKnown)
+              .map(MemberStatus::getNode)
+              .filter(node -> !node.equals(consensus.nodeName()))
+              .findFirst();
+    }
+    return leader;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.legate.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import dev.legate.cluster.DurableFiles;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The files of one group's member: Ratis's storage, the members with which it was created, and a
+ * marker that its log has been complete. Creation and deletion are atomic.
+ */
+public final class GroupDirectory {
+  private static final String PARENT_NAME = "raft";
+  private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
+  private static final String MEMBERS_FILE = "initial-members";
+  private static final String HISTORY_MARKER = "has-history";
+
+  private final int groupId;
+  private final Path parent;
+  private final Path root;
+  private final Path temporary;
+
+  public GroupDirectory(Path dataDirectory, int groupId) {
+    this.groupId = groupId;
+    parent = dataDirectory.toAbsolutePath().resolve(PARENT_NAME);
+    root = parent.resolve("shard-" + groupId);
+    temporary = parent.resolve("shard-" + groupId + ".tmp");
+  }
+
+  public static List<Integer> listGroupIds(Path dataDirectory) throws IOException {
+    Path parent = dataDirectory.resolve(PARENT_NAME);
+    if (Files.notExists(parent)) {
+      return List.of();
+    }
+    return MoreFiles.listFiles(parent).stream()
+        .map(path -> NAME.matcher(path.getFileName().toString()))
+        .filter(Matcher::matches)
+        .map(matcher -> Integer.valueOf(matcher.group(1)))
+        .toList();
+  }
+
+  public boolean exists() {
+    // Unlike Files.exists, this does not mistake an I/O error for absence.
+    return !Files.notExists(root);
+  }
+
+  /** Creates a founding member, whose state at {@code position} is the group's whole history. */
+  public void createFounder(List<String> members, LogPosition position) throws IOException {
+    create(members, position, true);
+  }
+
+  /**
+   * Replaces the directory with an empty log that continues a snapshot.
+   *
+   * @param members empty if the entries after the snapshot will supply the membership
+   */
+  public void createAfterSnapshot(List<String> members, LogPosition position) throws IOException {
+    create(members, position, false);
+  }
+
+  public void delete() throws IOException {
+    Disk.deleteRecursively(temporary);
+    if (exists()) {
+      DurableFiles.move(root, temporary);
+      Disk.deleteRecursively(temporary);
+    }
+  }
+
+  /** Passes every entry after the applied one to {@code applier}, committed or not. */
+  public void applyWholeLog(LogApplier applier) throws IOException {
+    if (exists()) {
+      LogSegments segments = getSegments();
+      segments.prepare(applier.getAppliedPosition());
+      segments.discardDamaged(applier.getAppliedPosition());
+      segments.applyAll(applier);
+    }
+  }
+
+  Path root() {
+    return root;
+  }
+
+  UUID getUuid() {
+    return new UUID(1, groupId);
+  }
+
+  LogSegments getSegments() {
+    return new LogSegments(resolveLogDirectory(root), this::clearHistory);
+  }
+
+  public List<String> readInitialMembers() throws IOException {
+    return Files.readAllLines(root.resolve(MEMBERS_FILE));
+  }
+
+  boolean hasHistory() {
+    return Files.exists(root.resolve(HISTORY_MARKER));
+  }
+
+  void markHistory() throws IOException {
+    DurableFiles.write(root.resolve(HISTORY_MARKER), new byte[0]);
+  }
+
+  private void clearHistory() throws IOException {
+    Files.deleteIfExists(root.resolve(HISTORY_MARKER));
+    DurableFiles.syncDirectory(root);
+  }
+
+  private Path resolveLogDirectory(Path base) {
+    return base.resolve(getUuid().toString()).resolve("current");
+  }
+
+  private void create(List<String> members, LogPosition position, boolean hasHistory)
+      throws IOException {
+    DurableFiles.createDirectories(parent);
+    delete();
+    Path logDirectory = resolveLogDirectory(temporary);
+    DurableFiles.createDirectories(logDirectory);
+    // Ratis would start at term 0, below that of the applied entries.
+    DurableFiles.write(
+        logDirectory.resolve("raft-meta"),
+        ("term=" + position.term() + "\nvotedFor=\n").getBytes(UTF_8));
+    DurableFiles.write(temporary.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
+    if (hasHistory) {
+      DurableFiles.write(temporary.resolve(HISTORY_MARKER), new byte[0]);
+    }
+    DurableFiles.move(temporary, root);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.legate.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+
+/** The state machine of a {@link ConsensusGroup}. */
+public interface LogApplier {
+  LogPosition getAppliedPosition();
+
+  /**
+   * Applies the next committed entry and returns its result. An exception stops the member.
+   *
+   * @param content empty for Raft's own entries
+   */
+  ByteString apply(LogPosition position, ByteString content) throws IOException;
+}

@@ -1,0 +1,147 @@
+package dev.legate.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.tls.NodeIdentity;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the Raft port, with one request at a time on each connection.
+ *
+ * <p>Each connection has a platform thread: virtual threads are not preempted, so heartbeats would
+ * queue behind Git work and cause elections.
+ */
+final class PeerServer implements AutoCloseable {
+  /** The plaintext of one TLS record. */
+  static final int BUFFER_BYTES = 16 << 10;
+
+  private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
+  private static final int MAX_CONNECTIONS = 4096;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  interface Handler {
+    byte[] handle(PeerRequest request) throws IOException;
+  }
+
+  private final String site;
+  private final SSLContext tls;
+  private final Handler handler;
+  private final ServerSocket listener = new ServerSocket();
+  private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
+
+  PeerServer(String site, SSLContext tls, Handler handler) throws IOException {
+    this.site = site;
+    this.tls = tls;
+    this.handler = handler;
+  }
+
+  void start(InetSocketAddress address) throws IOException {
+    listener.setReuseAddress(true);
+    try {
+      listener.bind(address, MAX_CONNECTIONS);
+    } catch (BindException e) {
+      throw new IOException("Cannot listen for Raft on " + address + ": " + e.getMessage(), e);
+    }
+    Thread.ofPlatform().daemon().name("raft-accept").start(this::acceptConnections);
+  }
+
+  @Override
+  public void close() {
+    closeQuietly(listener);
+    connections.forEach(PeerServer::closeQuietly);
+  }
+
+  static void closeQuietly(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      logger.debug("Cannot close {}", socket, e);
+    }
+  }
+
+  private void acceptConnections() {
+    while (!listener.isClosed()) {
+      try {
+        Socket socket = listener.accept();
+        connections.add(socket);
+        if (listener.isClosed() || connections.size() > MAX_CONNECTIONS) {
+          connections.remove(socket);
+          socket.close();
+        } else {
+          Thread.ofPlatform().daemon().name("raft-connection").start(() -> serveConnection(socket));
+        }
+      } catch (IOException e) {
+        if (!listener.isClosed()) {
+          logger.warn("Cannot accept a Raft connection", e);
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        }
+      }
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    try (socket) {
+      SSLSocket secure = authenticate(socket);
+      var input =
+          new DataInputStream(new BufferedInputStream(secure.getInputStream(), BUFFER_BYTES));
+      var output =
+          new DataOutputStream(new BufferedOutputStream(secure.getOutputStream(), BUFFER_BYTES));
+      while (true) {
+        answerRequest(PeerRequest.readFrom(input), output);
+      }
+    } catch (IOException e) {
+      logger.debug("Raft connection from {} ended", socket.getRemoteSocketAddress(), e);
+    } finally {
+      connections.remove(socket);
+    }
+  }
+
+  private SSLSocket authenticate(Socket socket) throws IOException {
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
+    secure.setNeedClientAuth(true);
+    secure.startHandshake();
+    NodeIdentity caller = NodeIdentity.ofPeer(secure.getSession());
+    if (!caller.site().equals(site)) {
+      throw new SSLPeerUnverifiedException(caller + " does not belong to site " + site);
+    }
+    socket.setSoTimeout(0);
+    return secure;
+  }
+
+  private void answerRequest(PeerRequest request, DataOutputStream output) throws IOException {
+    byte[] content;
+    boolean succeeded = false;
+    try {
+      content = handler.handle(request);
+      succeeded = true;
+    } catch (IOException | RuntimeException e) {
+      logger.debug("{} failed: groupId={}", request.operation(), request.groupId(), e);
+      content = String.valueOf(e.getMessage()).getBytes(UTF_8);
+    }
+    output.writeBoolean(succeeded);
+    output.writeInt(content.length);
+    output.write(content);
+    output.flush();
+  }
+}

@@ -1,0 +1,204 @@
+package dev.legate.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import dev.legate.cluster.raft.PeerRequest.Operation;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+
+/** Carries one member's Raft messages in both directions, subject to its {@link RecoveryGuard}. */
+final class RatisEndpoint implements ServerFactory, RaftServerRpc {
+  private final ConsensusNode consensus;
+  private final int groupId;
+  private final RecoveryGuard guard;
+  private final RatisStateMachine stateMachine;
+  private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
+  private final Object appendMonitor = new Object();
+  private volatile boolean draining;
+  private volatile boolean snapshotRequired;
+
+  RatisEndpoint(
+      ConsensusNode consensus, int groupId, RecoveryGuard guard, RatisStateMachine stateMachine) {
+    this.consensus = consensus;
+    this.groupId = groupId;
+    this.guard = guard;
+    this.stateMachine = stateMachine;
+  }
+
+  byte[] receiveEntries(ByteString content) throws IOException {
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.parseFrom(content.asReadOnlyByteBuffer());
+    requirePermitted(guard.permitsLeader(request.getLeaderTerm()));
+    RaftServer.Division division = stateMachine.getDivision();
+    // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
+    // must wait for the flush of the first, and must fail if that flush did.
+    synchronized (appendMonitor) {
+      stateMachine.requireNoFailure();
+      AppendEntriesReplyProto reply = ((RaftServerProtocol) division).appendEntries(request);
+      long lastIndex =
+          (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
+              + request.getEntriesCount();
+      if (reply.getServerReply().getSuccess()
+          && division.getRaftLog().getFlushIndex() < lastIndex) {
+        throw new IOException("entry " + lastIndex + " is not durable");
+      }
+      return reply.toByteArray();
+    }
+  }
+
+  byte[] receiveVoteRequest(ByteString content) throws IOException {
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.parseFrom(content.asReadOnlyByteBuffer());
+    requireVotePermitted(request);
+    return ((RaftServerProtocol) stateMachine.getDivision()).requestVote(request).toByteArray();
+  }
+
+  byte[] receiveElectionRequest(ByteString content) throws IOException {
+    requireNotDraining();
+    return ((RaftServerProtocol) stateMachine.getDivision())
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.parseFrom(content.asReadOnlyByteBuffer()))
+        .toByteArray();
+  }
+
+  byte[] receiveSnapshotNotice(ByteString content) throws IOException {
+    // A notice that was overtaken by the snapshot it asks for must not cause another.
+    if (stateMachine.getLastAppliedTermIndex().getIndex()
+        < Int64Value.parseFrom(content).getValue()) {
+      snapshotRequired = true;
+    }
+    return new byte[0];
+  }
+
+  boolean isSnapshotRequired() {
+    return snapshotRequired;
+  }
+
+  void startDraining() {
+    draining = true;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  void probeSlowFollowers() {
+    appenders.forEach(FollowerAppender::probeIfSlow);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    requireNotDraining();
+    requireVotePermitted(request);
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request.toByteArray()));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), Operation.START_ELECTION, request.toByteArray()));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("FollowerAppender sends entries");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("A member downloads snapshots while it is closed");
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    return new FollowerAppender(division, leader, follower, consensus, groupId, appenders);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved(consensus.nodeName(), 0);
+  }
+
+  // The node owns the port and the connections, which all of its groups share.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private byte[] callPeer(RaftRpcRequestProto header, Operation operation, byte[] content)
+      throws IOException {
+    return consensus
+        .client()
+        .call(
+            header.getReplyId().toStringUtf8(),
+            new PeerRequest(operation, groupId, content),
+            ConsensusNode.CALL_TIMEOUT);
+  }
+
+  private void requireVotePermitted(RequestVoteRequestProto request) throws IOException {
+    stateMachine.requireNoFailure();
+    LogPosition lastEntry =
+        new LogPosition(
+            request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+    requirePermitted(
+        request.getPreVote()
+            ? guard.permitsPreVote(lastEntry)
+            : guard.permitsVote(request.getCandidateTerm(), lastEntry));
+  }
+
+  private void requirePermitted(boolean permitted) throws IOException {
+    if (!permitted) {
+      throw new IOException("recovering: " + guard.getWaitReason());
+    }
+  }
+
+  private void requireNotDraining() throws IOException {
+    if (draining) {
+      throw new IOException(consensus.nodeName() + " is stopping");
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.legate.cluster.raft;
+
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.ServerFactory;
+
+/** Plugs {@link RatisEndpoint} into Ratis, which instantiates this class by its name. */
+public final class RatisRpcType implements RpcType {
+  private static final String FACTORY_KEY = "legate.transport";
+
+  static Parameters createParameters(ServerFactory factory) {
+    Parameters parameters = new Parameters();
+    parameters.put(FACTORY_KEY, factory, ServerFactory.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return RatisRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return parameters.getNonNull(FACTORY_KEY, ServerFactory.class);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.legate.cluster.raft;
+
+import com.google.common.collect.Sets;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.storage.LogPosition;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the promises that a member may have forgotten.
+ *
+ * <p>Raft assumes that a disk never loses an acknowledged entry or a vote, but a node cannot tell
+ * that its disk is an old copy. Whatever it once promised, another member witnessed. So after every
+ * start it takes no part in the group until the other members have reported their terms and logs,
+ * and from then on it acts as if it had seen the highest of each.
+ */
+final class RecoveryGuard {
+  private record Floor(long term, LogPosition lastEntry) {}
+
+  private volatile @Nullable Floor floor;
+  private volatile boolean recovered;
+  private volatile String waitReason = "comparing logs with the other members";
+
+  /**
+   * Evaluates statuses that were all taken after this member started.
+   *
+   * @param statuses by node name, including that of {@code self}
+   * @return whether they include a witness of every promise
+   */
+  boolean compareLogs(String self, Map<String, MemberStatus> statuses) {
+    Optional<MemberStatus> newestMembership =
+        statuses.values().stream()
+            .filter(status -> status.getMembersCount() > 0)
+            .max(Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
+    if (newestMembership.isEmpty() || !hasWitnesses(self, newestMembership.get(), statuses)) {
+      return false;
+    }
+    long term = statuses.values().stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
+    LogPosition lastEntry =
+        statuses.values().stream().map(Quorums::getLastEntry).max(Quorums.LOG_ORDER).orElseThrow();
+    Floor previous = floor;
+    // Each comparison suffices alone. A later one is lower if an uncommitted entry has vanished.
+    floor =
+        previous == null
+            ? new Floor(term, lastEntry)
+            : new Floor(
+                previous.term(),
+                Collections.min(List.of(previous.lastEntry(), lastEntry), Quorums.LOG_ORDER));
+    waitReason = "catching up to entry " + lastEntry.index();
+    return true;
+  }
+
+  /** Returns whether this member has recovered, given the last entry of its own log. */
+  boolean checkRecovered(LogPosition lastEntry) {
+    if (!recovered && reachesFloor(lastEntry)) {
+      recovered = true;
+    }
+    return recovered;
+  }
+
+  /** Returns the highest term that this member may have seen before it started, once known. */
+  OptionalLong findTermFloor() {
+    Floor current = floor;
+    return current == null ? OptionalLong.empty() : OptionalLong.of(current.term());
+  }
+
+  boolean permitsLeader(long term) {
+    Floor current = floor;
+    return current != null && term >= current.term();
+  }
+
+  /** Applies to a vote for another member and to this member's own candidacy alike. */
+  boolean permitsVote(long term, LogPosition candidateLastEntry) {
+    // This member may already have voted in the floor's term.
+    return permitsLeader(term - 1) && permitsPreVote(candidateLastEntry);
+  }
+
+  boolean permitsPreVote(LogPosition candidateLastEntry) {
+    return recovered || reachesFloor(candidateLastEntry);
+  }
+
+  boolean isRecovered() {
+    return recovered;
+  }
+
+  String getWaitReason() {
+    return waitReason;
+  }
+
+  private boolean reachesFloor(LogPosition lastEntry) {
+    Floor current = floor;
+    return current != null && Quorums.LOG_ORDER.compare(lastEntry, current.lastEntry()) >= 0;
+  }
+
+  private boolean hasWitnesses(
+      String self, MemberStatus membership, Map<String, MemberStatus> statuses) {
+    Function<String, MemberStatus> lookup =
+        node -> statuses.getOrDefault(node, MemberStatus.getDefaultInstance());
+    if (Quorums.isQuorum(
+        membership, node -> !node.equals(self) && lookup.apply(node).getRecovered())) {
+      return true;
+    }
+    Set<String> members = Quorums.listAllMembers(membership);
+    Set<String> silent = Sets.difference(members, statuses.keySet());
+    if (!silent.isEmpty()) {
+      waitReason = "waiting to compare logs with " + String.join(", ", silent);
+      return false;
+    }
+    Set<String> emptied = Sets.filter(members, node -> !lookup.apply(node).getHasHistory());
+    if (!Quorums.isQuorum(membership, node -> !emptied.contains(node))) {
+      waitReason =
+          "acknowledged writes may be missing because the log was lost on "
+              + String.join(", ", emptied);
+      return false;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.legate.cluster.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.MemberStatus;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+
+/**
+ * Polls a group's members until their statuses, all taken after the poll began, decide a question.
+ */
+final class StatusPoll {
+  /** How long the first choice may take before the others are asked, and between repetitions. */
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
+
+  private record Answer(String node, Optional<MemberStatus> status) {}
+
+  private final ConsensusNode consensus;
+  private final int groupId;
+  private final Set<String> nodes;
+  private final Map<String, MemberStatus> statuses = new LinkedHashMap<>();
+  private final Set<String> pending = new HashSet<>();
+  private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+
+  /** Polls the expected members and all members that their answers name. */
+  StatusPoll(ConsensusNode consensus, int groupId) {
+    this.consensus = consensus;
+    this.groupId = groupId;
+    this.nodes = new HashSet<>(consensus.peers().listExpectedMembers(groupId));
+  }
+
+  /**
+   * Returns the first result of {@code decide}, or empty after the deadline or an interrupt.
+   *
+   * @param firstChoice a node whose answer probably suffices together with the local status
+   */
+  <T> Optional<T> pollUntil(
+      Function<Map<String, MemberStatus>, Optional<T>> decide,
+      Optional<String> firstChoice,
+      Deadline deadline) {
+    Optional<String> onlyNode = firstChoice;
+    try {
+      do {
+        Optional<T> result = runRound(decide, onlyNode);
+        if (result.isPresent()) {
+          return result;
+        }
+        onlyNode = Optional.empty();
+      } while (!deadline.isExpired());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return Optional.empty();
+  }
+
+  private <T> Optional<T> runRound(
+      Function<Map<String, MemberStatus>, Optional<T>> decide, Optional<String> onlyNode)
+      throws InterruptedException {
+    if (consensus.findGroup(groupId).isPresent()) {
+      consensus.tryFetchStatus(consensus.nodeName(), groupId).ifPresent(this::addStatus);
+    }
+    Optional<T> result = decide.apply(statuses);
+    if (result.isPresent()) {
+      return result;
+    }
+    onlyNode.map(Set::of).orElse(nodes).forEach(this::requestStatus);
+    Deadline roundEnd = Deadline.after(ROUND_INTERVAL);
+    do {
+      Answer answer = answers.poll(roundEnd.getRemaining().toNanos(), NANOSECONDS);
+      if (answer == null) {
+        break;
+      }
+      pending.remove(answer.node());
+      answer.status().ifPresent(this::addStatus);
+      result = decide.apply(statuses);
+    } while (result.isEmpty() && onlyNode.isEmpty());
+    return result;
+  }
+
+  private void addStatus(MemberStatus status) {
+    statuses.put(status.getNode(), status);
+    nodes.addAll(status.getMembersList());
+    nodes.addAll(status.getOldMembersList());
+  }
+
+  private void requestStatus(String node) {
+    if (!node.equals(consensus.nodeName()) && pending.add(node)) {
+      consensus
+          .executor()
+          .execute(() -> answers.add(new Answer(node, consensus.tryFetchStatus(node, groupId))));
+    }
+  }
+}

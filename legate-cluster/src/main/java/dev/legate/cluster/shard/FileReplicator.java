@@ -1,0 +1,99 @@
+package dev.legate.cluster.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.raft.Quorums;
+import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.StoredFile;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Makes a large file durable on a majority of a shard before a log entry names it. */
+final class FileReplicator {
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private record Answer(String node, Optional<String> failure) {}
+
+  private final int shardId;
+  private final NodeContext context;
+  private final GroupClient client;
+  private final Cache<DownloadRequest, Boolean> recentlyReplicated =
+      Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).build();
+
+  FileReplicator(int shardId, NodeContext context, GroupClient client) {
+    this.shardId = shardId;
+    this.context = context;
+    this.client = client;
+  }
+
+  /** Asks every holder to fetch the file. Those that are not needed finish in the background. */
+  void replicate(long projectId, StoredFile file) {
+    DownloadRequest request = ShardDownloads.createFileRequest(shardId, projectId, file);
+    if (recentlyReplicated.getIfPresent(request) != null) {
+      return;
+    }
+    ShardPlacement placement = context.topology().getPlacement(shardId);
+    BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    for (String node : Placements.listHolders(placement)) {
+      Thread.startVirtualThread(() -> answers.add(requestPull(node, request)));
+    }
+    try {
+      waitForMajority(placement, answers);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RefusedException(Refusal.Code.UNAVAILABLE, "the upload was interrupted");
+    }
+    recentlyReplicated.put(request, true);
+  }
+
+  private void waitForMajority(ShardPlacement placement, BlockingQueue<Answer> answers)
+      throws InterruptedException {
+    Set<String> pending = Placements.listHolders(placement);
+    Map<String, String> failures = new TreeMap<>();
+    // The leader is awaited too, because its whole shard would wait while it fetched the file.
+    while (!Quorums.isMajority(
+            placement.getMembersList(),
+            node -> !pending.contains(node) && !failures.containsKey(node))
+        || client.findLeader().filter(pending::contains).isPresent()) {
+      if (pending.isEmpty()) {
+        throw new RefusedException(
+            Refusal.Code.UNAVAILABLE,
+            "cannot store the upload on a majority of nodes: " + failures);
+      }
+      Answer answer = answers.poll(LEADER_CHECK_INTERVAL.toMillis(), MILLISECONDS);
+      if (answer != null) {
+        pending.remove(answer.node());
+        answer.failure().ifPresent(failure -> failures.put(answer.node(), failure));
+      }
+    }
+  }
+
+  private Answer requestPull(String node, DownloadRequest request) {
+    try (RpcStream<DownloadRequest, Empty> stream =
+        context.getChannel(node, "control").openStream(TransferService.PULL_FILE)) {
+      stream.send(request, TransferService.SILENCE_TIMEOUT);
+      stream.finishSending();
+      Empty signOfLife;
+      do {
+        signOfLife = stream.receive(TransferService.SILENCE_TIMEOUT);
+      } while (signOfLife != null);
+      return new Answer(node, Optional.empty());
+    } catch (RuntimeException e) {
+      return new Answer(node, Optional.of(String.valueOf(e.getMessage())));
+    }
+  }
+}

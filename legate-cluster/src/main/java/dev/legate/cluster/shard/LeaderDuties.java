@@ -1,0 +1,169 @@
+package dev.legate.cluster.shard;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.raft.ConsensusGroup;
+import dev.legate.cluster.raft.Quorums;
+import dev.legate.cluster.topology.Placements;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves the membership and the leadership of the shards that this node leads where they belong. */
+public final class LeaderDuties {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderDuties.class);
+  private static final int MAX_SUCCESSOR_LAG_ENTRIES = 32;
+  private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * A node that has just started is slow, and one that keeps failing should not be handed shards.
+   */
+  private static final Duration HEALTHY_TIME_BEFORE_TRANSFER = Duration.ofSeconds(10);
+
+  private final NodeContext context;
+  private final ShardRegistry shards;
+  private final Map<Integer, Deadline> scheduledTransfers = new HashMap<>();
+
+  public LeaderDuties(NodeContext context, ShardRegistry shards) {
+    this.context = context;
+    this.shards = shards;
+  }
+
+  /** Takes at most one step for each shard. */
+  public void advance() {
+    for (Shard shard : shards.list()) {
+      Optional<ConsensusGroup> group = shard.findReplica().flatMap(Replica::findGroup);
+      if (group.isEmpty() || !shard.isLeader()) {
+        scheduledTransfers.remove(shard.id());
+        continue;
+      }
+      try {
+        MemberStatus status = group.get().getStatus();
+        if (Set.copyOf(status.getMembersList())
+            .equals(Set.copyOf(listDesiredMembers(shard.id())))) {
+          balanceLeadership(shard.id(), group.get(), status);
+        } else if (Quorums.hasSettledMembership(status)) {
+          changeOneMember(shard.id(), group.get(), status);
+        }
+      } catch (IOException e) {
+        logger.warn(
+            "Shard {}: a change of members or leader will be retried: {}",
+            shard.id(),
+            e.toString());
+      }
+    }
+  }
+
+  /** Hands every shard that this node leads to another member, and stands for no more elections. */
+  public void drain() {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Shard shard : shards.list()) {
+        shard
+            .findReplica()
+            .flatMap(Replica::findGroup)
+            .ifPresent(group -> executor.execute(() -> drainGroup(shard.id(), group)));
+      }
+    }
+  }
+
+  private void drainGroup(int shardId, ConsensusGroup group) {
+    group.startDraining();
+    try {
+      MemberStatus status = group.getStatus();
+      if (status.getLeading()) {
+        transferToAny(shardId, group, status, status.getMembersList());
+      }
+    } catch (IOException e) {
+      logger.warn("Shard {}: cannot hand over leadership: {}", shardId, e.toString());
+    }
+  }
+
+  private void changeOneMember(int shardId, ConsensusGroup group, MemberStatus status)
+      throws IOException {
+    // An old topology would undo a change that the previous leader completed.
+    shards.get(SiteCluster.METADATA_SHARD_ID).sync();
+    context.topology().reload();
+    List<String> desired = listDesiredMembers(shardId);
+    List<String> members = new ArrayList<>(status.getMembersList());
+    List<String> staying = members.stream().filter(desired::contains).toList();
+    if (!desired.contains(context.nodeName()) && !staying.isEmpty()) {
+      transferToAny(shardId, group, status, staying);
+      return;
+    }
+    List<String> missing = desired.stream().filter(node -> !members.contains(node)).toList();
+    Optional<String> joining =
+        missing.stream()
+            .filter(node ->
+                context
+                    .consensus()
+                    .tryFetchStatus(node, shardId)
+                    .filter(MemberStatus::getTermKnown)
+                    .isPresent())
+            .findFirst();
+    if (joining.isEmpty() && !missing.isEmpty()) {
+      return;
+    }
+    members.stream()
+        .filter(node -> !desired.contains(node) && !node.equals(context.nodeName()))
+        .min(Comparator.comparing(node -> isUpToDate(shardId, status, node)))
+        .ifPresent(members::remove);
+    joining.ifPresent(members::add);
+    group.changeMembers(members, MEMBERSHIP_CHANGE_TIMEOUT);
+  }
+
+  private void balanceLeadership(int shardId, ConsensusGroup group, MemberStatus status)
+      throws IOException {
+    Optional<String> successor =
+        Placements.findPreferredLeader(context.topology().get(), shardId)
+            .filter(node -> !node.equals(context.nodeName()) && isUpToDate(shardId, status, node));
+    if (successor.isEmpty()) {
+      scheduledTransfers.remove(shardId);
+    } else if (scheduledTransfers
+        .computeIfAbsent(shardId, _ -> Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER))
+        .isExpired()) {
+      scheduledTransfers.remove(shardId);
+      group.transferLeadership(successor.get());
+    }
+  }
+
+  private void transferToAny(
+      int shardId, ConsensusGroup group, MemberStatus status, List<String> candidates)
+      throws IOException {
+    List<String> others = new ArrayList<>(candidates);
+    others.remove(context.nodeName());
+    Collections.shuffle(others);
+    for (String node : others) {
+      if (isUpToDate(shardId, status, node)) {
+        group.transferLeadership(node);
+        return;
+      }
+    }
+  }
+
+  private boolean isUpToDate(int shardId, MemberStatus leader, String node) {
+    return context
+        .consensus()
+        .tryFetchStatus(node, shardId)
+        .filter(member ->
+            member.getRecovered()
+                && !member.getDraining()
+                && member.getAppliedIndex() >= leader.getAppliedIndex() - MAX_SUCCESSOR_LAG_ENTRIES)
+        .isPresent();
+  }
+
+  private List<String> listDesiredMembers(int shardId) {
+    return Placements.listDesiredMembers(context.topology().getPlacement(shardId));
+  }
+}

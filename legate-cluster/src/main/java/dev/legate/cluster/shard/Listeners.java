@@ -1,0 +1,45 @@
+package dev.legate.cluster.shard;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.legate.cluster.LeadershipListener;
+import dev.legate.cluster.RecordListener;
+import dev.legate.core.stream.LoggedRecord;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delivers events to listeners, whose failures must not stop a shard. */
+public final class Listeners {
+  private static final Logger logger = LoggerFactory.getLogger(Listeners.class);
+
+  private final List<RecordListener> recordListeners = new CopyOnWriteArrayList<>();
+  private final List<LeadershipListener> leadershipListeners = new CopyOnWriteArrayList<>();
+  private final Executor leadershipExecutor =
+      MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
+
+  public void addRecordListener(RecordListener listener) {
+    recordListeners.add(listener);
+  }
+
+  public void addLeadershipListener(LeadershipListener listener) {
+    leadershipListeners.add(listener);
+  }
+
+  void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
+    for (RecordListener listener : recordListeners) {
+      try {
+        listener.onRecordsApplied(shardId, projectId, records);
+      } catch (RuntimeException e) {
+        logger.error("A record listener failed: projectId={}", projectId, e);
+      }
+    }
+  }
+
+  void notifyLeadership(int shardId, boolean leader) {
+    for (LeadershipListener listener : leadershipListeners) {
+      leadershipExecutor.execute(() -> listener.onLeadershipChanged(shardId, leader));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.legate.cluster.shard;
+
+import dev.legate.cluster.ClusterConfig;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.raft.ConsensusNode;
+import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcClient;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal;
+import dev.legate.storage.NodeStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collections;
+import java.util.List;
+
+/** The parts of a node that all of its shards share. */
+public record NodeContext(
+    NodeSettings settings,
+    ClusterConfig config,
+    NodeStore store,
+    ConsensusNode consensus,
+    SiteTopology topology,
+    RpcClient rpcClient,
+    Listeners listeners,
+    MeterRegistry meters) {
+  public String nodeName() {
+    return settings.self().name();
+  }
+
+  /** Returns the results of commands that were refused before they reached a log. */
+  public List<CommandResult> refuseAll(int commandCount, RefusedException refused) {
+    return Collections.nCopies(
+        commandCount,
+        CommandResult.newBuilder()
+            .setSite(settings.site())
+            .setRefusal(refused.getRefusal())
+            .build());
+  }
+
+  RefusedException createOutageRefusal(int shardId) {
+    return new RefusedException(
+        Refusal.Code.UNAVAILABLE,
+        "shard %d of site %s has no working majority of its nodes; try again later"
+            .formatted(shardId, settings.site()));
+  }
+
+  public RpcChannel getChannel(String node, String purpose) {
+    NodeAddress address =
+        topology
+            .findAddress(node)
+            .orElseThrow(() ->
+                new RefusedException(
+                    Refusal.Code.UNAVAILABLE,
+                    "node " + node + " is not in site " + settings.site()));
+    return rpcClient.getChannel(
+        new NodeIdentity(settings.site(), node), address.host(), address.rpcPort(), purpose);
+  }
+}

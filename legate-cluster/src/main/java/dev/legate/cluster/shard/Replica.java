@@ -1,0 +1,253 @@
+package dev.legate.cluster.shard;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ReadLogResponse;
+import dev.legate.cluster.raft.ConsensusGroup;
+import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.cluster.raft.Quorums;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.ShardStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's copy of one shard running: it opens the Raft member, reopens it after a
+ * failure, and refills it from a snapshot when the log cannot bring it up to date.
+ *
+ * <p>Every node has a replica of the metadata shard. One that is not a voter follows the leader's
+ * committed entries instead.
+ */
+final class Replica implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Replica.class);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
+
+  private final int shardId;
+  private final NodeContext context;
+  private final GroupClient client;
+  private final GroupDirectory directory;
+  private final ShardStore store;
+  private final ShardDownloads downloads;
+  private final ShardApplier applier;
+  private final LogCompactor compactor;
+  private final PeriodicTask supervisor;
+  private volatile @Nullable ConsensusGroup group;
+  private volatile boolean caughtUp;
+  private volatile boolean leading;
+  private volatile Optional<String> lastFailure = Optional.empty();
+  private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
+
+  Replica(int shardId, NodeContext context, GroupClient client) {
+    this.shardId = shardId;
+    this.context = context;
+    this.client = client;
+    directory = context.consensus().getDirectory(shardId);
+    store = context.store().openShard(shardId);
+    downloads = new ShardDownloads(shardId, context, store, client);
+    applier =
+        new ShardApplier(
+            context.settings().site(),
+            shardId,
+            store,
+            downloads::ensurePresent,
+            context.listeners()::notifyRecords);
+    compactor = new LogCompactor(store, applier, context.config().raftLogRetentionBytes());
+    supervisor = new PeriodicTask("replica-" + shardId, Duration.ZERO, this::supervise);
+  }
+
+  void start() {
+    supervisor.start();
+  }
+
+  ShardStore store() {
+    return store;
+  }
+
+  ShardApplier applier() {
+    return applier;
+  }
+
+  ShardDownloads downloads() {
+    return downloads;
+  }
+
+  LogCompactor compactor() {
+    return compactor;
+  }
+
+  Optional<ConsensusGroup> findGroup() {
+    return Optional.ofNullable(group);
+  }
+
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  boolean isServing() {
+    return caughtUp && !downloads.isBlockingApplier();
+  }
+
+  boolean isLeading() {
+    return leading;
+  }
+
+  /** Returns why this replica does not serve requests, or empty if it does. */
+  Optional<String> describeProblem() {
+    return findGroup()
+        .flatMap(ConsensusGroup::describeRecovery)
+        .or(() -> caughtUp ? Optional.empty() : Optional.of(lastFailure.orElse("catching up")));
+  }
+
+  @CanIgnoreReturnValue
+  boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
+    boolean covered =
+        applier.waitUntil(position -> ShardApplier.covers(position, leader), deadline);
+    if (covered && !caughtUp && (group != null || shardId == SiteCluster.METADATA_SHARD_ID)) {
+      caughtUp = true;
+      lastFailure = Optional.empty();
+    }
+    return covered;
+  }
+
+  @Override
+  public void close() {
+    downloads.close();
+    supervisor.close();
+    closeGroup();
+  }
+
+  private void supervise() throws IOException, InterruptedException {
+    ConsensusGroup current = group;
+    try {
+      if (current != null) {
+        superviseGroup(current);
+        Thread.sleep(SUPERVISION_INTERVAL);
+      } else if (directory.exists()) {
+        openGroup();
+      } else if (shardId != SiteCluster.METADATA_SHARD_ID
+          || (followLeader() && isDesiredMember())) {
+        rebuildFromSnapshot();
+      }
+    } catch (IOException e) {
+      lastFailure = Optional.of(Throwables.getRootCause(e).toString());
+      throw e;
+    }
+  }
+
+  private void openGroup() throws IOException {
+    Optional<String> preferredLeader =
+        Placements.findPreferredLeader(context.topology().get(), shardId);
+    group =
+        context
+            .consensus()
+            .openGroup(
+                shardId, applier, preferredLeader.map(context.nodeName()::equals).orElse(true));
+    admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
+  }
+
+  private void closeGroup() {
+    ConsensusGroup current = group;
+    group = null;
+    caughtUp = false;
+    setLeading(false);
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  private void superviseGroup(ConsensusGroup current) throws IOException {
+    Optional<Throwable> failure = current.findFailure();
+    if (current.needsSnapshot()
+        || failure.filter(ShardDownloads.FileGoneException.class::isInstance).isPresent()) {
+      closeGroup();
+      rebuildFromSnapshot();
+      return;
+    }
+    if (failure.isPresent()) {
+      closeGroup();
+      throw new IOException("The replica of shard " + shardId + " stopped", failure.get());
+    }
+    setLeading(current.getStatus().getLeading());
+    if (shardId == SiteCluster.METADATA_SHARD_ID && isExcludedFromVoters()) {
+      closeGroup();
+      directory.delete();
+    } else if (!caughtUp && client.findLeader().isPresent()) {
+      Deadline deadline = Deadline.after(LEADER_TIMEOUT);
+      client.confirmLeader(deadline).ifPresent(leader -> waitUntilCaughtUp(leader, deadline));
+    }
+  }
+
+  /** A node outside the membership receives no entries, so its topology cannot tell it to leave. */
+  private boolean isExcludedFromVoters() {
+    if (isDesiredMember() && !admissionDeadline.isExpired()) {
+      return false;
+    }
+    admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
+    return client
+        .confirmLeader(Deadline.after(LEADER_TIMEOUT))
+        .filter(Quorums::hasSettledMembership)
+        .filter(leader -> !leader.getMembersList().contains(context.nodeName()))
+        .isPresent();
+  }
+
+  /** Applies the leader's next entries, and returns whether that made the topology current. */
+  private boolean followLeader() throws IOException {
+    MemberStatus leader = confirmLeader();
+    ReadLogResponse response = downloads.readLog(leader.getNode(), applier.getAppliedPosition());
+    if (response.getSnapshotRequired()) {
+      downloads.downloadSnapshot(leader, applier);
+    }
+    for (CommittedEntry entry : response.getEntriesList()) {
+      applier.apply(new LogPosition(entry.getTerm(), entry.getIndex()), entry.getContent());
+    }
+    context.topology().reload();
+    return ShardApplier.covers(applier.getAppliedPosition(), leader);
+  }
+
+  private void rebuildFromSnapshot() throws IOException {
+    MemberStatus source = confirmLeader();
+    logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
+    downloads.downloadSnapshot(source, applier);
+    MemberStatus leader = confirmLeader();
+    boolean member =
+        Quorums.hasSettledMembership(leader)
+            && leader.getMembersList().contains(context.nodeName());
+    directory.createAfterSnapshot(
+        member ? leader.getMembersList() : List.of(), applier.getAppliedPosition());
+    logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
+  }
+
+  private MemberStatus confirmLeader() {
+    return client
+        .confirmLeader(Deadline.after(LEADER_TIMEOUT))
+        .orElseThrow(() -> context.createOutageRefusal(shardId));
+  }
+
+  private boolean isDesiredMember() {
+    return Placements.listDesiredMembers(context.topology().getPlacement(shardId))
+        .contains(context.nodeName());
+  }
+
+  private void setLeading(boolean nowLeading) {
+    if (leading != nowLeading) {
+      leading = nowLeading;
+      logger.info("Shard {}: this node {} the leader", shardId, nowLeading ? "is" : "is no longer");
+      context.listeners().notifyLeadership(shardId, nowLeading);
+      context.meters().counter("legate.cluster.leadership.changes").increment();
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.legate.cluster.shard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Refusal;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One shard as seen from this node, which may or may not hold a replica of it. */
+public final class Shard {
+  private final int id;
+  private final NodeContext context;
+  private final GroupClient client;
+  private final CommandBatcher batcher;
+  private final FileReplicator fileReplicator;
+  private final Timer readTimer;
+  private volatile @Nullable Replica replica;
+
+  Shard(int id, NodeContext context) {
+    this.id = id;
+    this.context = context;
+    client = new GroupClient(context.consensus(), id);
+    batcher = new CommandBatcher(id, context, client);
+    fileReplicator = new FileReplicator(id, context, client);
+    readTimer = context.meters().timer("legate.cluster.read");
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public GroupClient client() {
+    return client;
+  }
+
+  /** Commits {@code commands} in order. */
+  public List<CommandResult> submit(List<Command> commands) {
+    return batcher.submit(commands);
+  }
+
+  public void replicateFiles(long projectId, ObjectPayload payload) {
+    payload.getFilesList().forEach(file -> fileReplicator.replicate(projectId, file));
+  }
+
+  /** Returns a snapshot with every write that was acknowledged before the call. */
+  public ShardHandle read() {
+    Replica local = getReplica();
+    MemberStatus leader = sync();
+    ShardHandle handle = new ShardHandle(context.settings().site(), local.store());
+    if (!ShardApplier.covers(handle.position(), leader)) {
+      handle.close();
+      throw createNotHeldRefusal();
+    }
+    return handle;
+  }
+
+  /** Returns whatever this node has applied, once it has caught up after its start. */
+  public ShardHandle readStale() {
+    Replica local = getReplica();
+    return local.hasCaughtUp() ? new ShardHandle(context.settings().site(), local.store()) : read();
+  }
+
+  /**
+   * Waits until the local replica has every acknowledged write, and returns the leader's status.
+   */
+  @CanIgnoreReturnValue
+  public MemberStatus sync() {
+    Replica local = getReplica();
+    Timer.Sample sample = Timer.start();
+    Deadline deadline = Deadline.after(context.config().requestTimeout());
+    MemberStatus leader =
+        client.confirmLeader(deadline).orElseThrow(() -> context.createOutageRefusal(id));
+    if (!local.waitUntilCaughtUp(leader, deadline)) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE,
+          "node %s is catching up with shard %d; try again".formatted(context.nodeName(), id));
+    }
+    sample.stop(readTimer);
+    return leader;
+  }
+
+  /** Returns whether requests that read this shard should run on this node. */
+  public boolean isServing() {
+    Replica local = replica;
+    return local != null
+        && local.isServing()
+        && isSettledMember(context.topology().getPlacement(id), context.nodeName());
+  }
+
+  public boolean isLeader() {
+    Replica local = replica;
+    return local != null && local.isLeading();
+  }
+
+  public ShardLocation locate() {
+    Optional<String> leader = client.findLeader();
+    ShardPlacement placement = context.topology().getPlacement(id);
+    List<String> nodes = new ArrayList<>(Placements.listHolders(placement));
+    nodes.sort(
+        Comparator.comparing((String node) -> !isSettledMember(placement, node))
+            .thenComparing(node -> !leader.equals(Optional.of(node))));
+    return new ShardLocation(id, List.copyOf(nodes), leader);
+  }
+
+  long getQueuedBytes() {
+    return batcher.getQueuedBytes();
+  }
+
+  Optional<Replica> findReplica() {
+    return Optional.ofNullable(replica);
+  }
+
+  Replica getReplica() {
+    return findReplica().orElseThrow(this::createNotHeldRefusal);
+  }
+
+  void setReplica(@Nullable Replica replica) {
+    this.replica = replica;
+  }
+
+  /** A member that is being replaced stops receiving entries at a moment that it cannot know. */
+  private static boolean isSettledMember(ShardPlacement placement, String node) {
+    if (placement.getTargetMembersCount() == 0
+        || Collections.disjoint(placement.getMembersList(), placement.getTargetMembersList())) {
+      return Placements.listHolders(placement).contains(node);
+    }
+    return placement.getMembersList().contains(node)
+        && placement.getTargetMembersList().contains(node);
+  }
+
+  private RefusedException createNotHeldRefusal() {
+    return new RefusedException(
+        Refusal.Code.UNAVAILABLE,
+        "node %s does not hold shard %d; try again".formatted(context.nodeName(), id));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.legate.cluster.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.BatchResult;
+import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.raft.LogApplier;
+import dev.legate.core.Outcome;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.ShardStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+
+/**
+ * Applies log entries to a shard's store, each in one atomic write. One thread applies at a time.
+ */
+public final class ShardApplier implements LogApplier {
+  /** Makes a file that a committed command names durable on this node. */
+  public interface FileProvider {
+    void ensurePresent(long projectId, StoredFile file) throws IOException;
+  }
+
+  private record Evaluation(Command command, Outcome outcome) {}
+
+  private final int shardId;
+  private final ShardStore store;
+  private final ShardStateMachine stateMachine;
+  private final FileProvider files;
+  private final RecordListener listener;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition advanced = lock.newCondition();
+  private final AtomicLong appliedBytes = new AtomicLong();
+  private volatile LogPosition applied;
+
+  public ShardApplier(
+      String site, int shardId, ShardStore store, FileProvider files, RecordListener listener) {
+    this.shardId = shardId;
+    this.store = store;
+    this.files = files;
+    this.listener = listener;
+    stateMachine = new ShardStateMachine(site, shardId);
+    applied = store.getAppliedPosition();
+  }
+
+  /** Returns whether the state at {@code position} has all that {@code leader} had committed. */
+  static boolean covers(LogPosition position, MemberStatus leader) {
+    // The term matters after a forced recovery, which reuses indexes.
+    return position.index() >= leader.getCommitIndex() && position.term() >= leader.getTerm();
+  }
+
+  @Override
+  public LogPosition getAppliedPosition() {
+    return applied;
+  }
+
+  @Override
+  @CanIgnoreReturnValue
+  public ByteString apply(LogPosition position, ByteString content) throws IOException {
+    checkState(
+        position.index() == applied.index() + 1,
+        "Non-contiguous log: shardId=%s, position=%s, applied=%s",
+        shardId,
+        position,
+        applied);
+    WriteBuffer buffer = new WriteBuffer(store.reader());
+    List<Evaluation> evaluations = new ArrayList<>();
+    BatchResult result = BatchResult.getDefaultInstance();
+    if (!content.isEmpty()) {
+      CommandBatch batch = CommandBatch.parseFrom(content);
+      result =
+          new ProposerSessions(buffer)
+              .applyOnce(batch, position.index(), () -> evaluateBatch(batch, buffer, evaluations));
+    }
+    List<Command> storingCommands =
+        evaluations.stream()
+            .filter(evaluation -> evaluation.outcome().storesObjects())
+            .map(Evaluation::command)
+            .toList();
+    for (Command command : storingCommands) {
+      for (StoredFile file : command.getObjects().getFilesList()) {
+        files.ensurePresent(command.getProjectId(), file);
+      }
+    }
+    store.commit(buffer, storingCommands, position.term(), position.index());
+    appliedBytes.addAndGet(content.size());
+    publishPosition(position);
+    for (Evaluation evaluation : evaluations) {
+      if (!evaluation.outcome().records().isEmpty()) {
+        listener.onRecordsApplied(
+            shardId, evaluation.command().getProjectId(), evaluation.outcome().records());
+      }
+    }
+    return result.toByteString();
+  }
+
+  void importSnapshot(InputStream snapshot) throws IOException {
+    try {
+      store.importSnapshot(snapshot);
+    } finally {
+      publishPosition(store.getAppliedPosition());
+    }
+  }
+
+  /** Returns the size of the entries applied since this node started. */
+  long getAppliedBytes() {
+    return appliedBytes.get();
+  }
+
+  /** Returns false if the deadline or an interrupt came before the applied position matched. */
+  @CanIgnoreReturnValue
+  boolean waitUntil(Predicate<LogPosition> condition, Deadline deadline) {
+    if (condition.test(applied)) {
+      return true;
+    }
+    lock.lock();
+    try {
+      long remainingNanos = deadline.getRemaining().toNanos();
+      while (!condition.test(applied) && remainingNanos > 0) {
+        remainingNanos = advanced.awaitNanos(remainingNanos);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlock();
+    }
+    return condition.test(applied);
+  }
+
+  private BatchResult evaluateBatch(
+      CommandBatch batch, WriteBuffer buffer, List<Evaluation> evaluations) {
+    BatchResult.Builder result = BatchResult.newBuilder();
+    for (Command command : batch.getCommandsList()) {
+      Outcome outcome = stateMachine.apply(buffer, command);
+      evaluations.add(new Evaluation(command, outcome));
+      result.addResults(outcome.result());
+    }
+    return result.build();
+  }
+
+  private void publishPosition(LogPosition position) {
+    lock.lock();
+    try {
+      applied = position;
+      advanced.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package dev.legate.cluster.shard;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ReadLogRequest;
+import dev.legate.cluster.proto.ReadLogResponse;
+import dev.legate.cluster.raft.GroupClient;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.FileStore;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.ShardStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches what a replica lacks from the other nodes of its shard. */
+final class ShardDownloads implements AutoCloseable {
+  /** The leader has repacked or dropped a file, so only a snapshot can supply its objects. */
+  static final class FileGoneException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    FileGoneException(StoredFile file, @Nullable Throwable cause) {
+      super("No node has the file " + file.getSha256(), cause);
+    }
+  }
+
+  private final int shardId;
+  private final NodeContext context;
+  private final ShardStore store;
+  private final GroupClient client;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<DownloadRequest, Future<?>> fileDownloads = new ConcurrentHashMap<>();
+  private volatile boolean blockingApplier;
+
+  ShardDownloads(int shardId, NodeContext context, ShardStore store, GroupClient client) {
+    this.shardId = shardId;
+    this.context = context;
+    this.store = store;
+    this.client = client;
+  }
+
+  static DownloadRequest createFileRequest(int shardId, long projectId, StoredFile file) {
+    return DownloadRequest.newBuilder()
+        .setShardId(shardId)
+        .setProjectId(projectId)
+        .setFile(file)
+        .build();
+  }
+
+  /** Returns once a file that a committed command names is durable here. */
+  void ensurePresent(long projectId, StoredFile file) throws IOException {
+    if (store.objects(projectId).files().has(file)) {
+      return;
+    }
+    blockingApplier = true;
+    try {
+      Uninterruptibles.getUninterruptibly(
+          startFileDownload(createFileRequest(shardId, projectId, file), Optional.empty()));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      blockingApplier = false;
+    }
+  }
+
+  boolean isBlockingApplier() {
+    return blockingApplier;
+  }
+
+  /** Starts the download, or joins the one in progress. It outlives the request that began it. */
+  Future<?> startFileDownload(DownloadRequest request, Optional<String> preferredSource) {
+    return fileDownloads.computeIfAbsent(
+        request,
+        _ ->
+            executor.submit(() -> {
+              try {
+                downloadFile(request, preferredSource);
+                return null;
+              } finally {
+                fileDownloads.remove(request);
+              }
+            }));
+  }
+
+  void downloadSnapshot(MemberStatus leader, ShardApplier applier) throws IOException {
+    DownloadRequest request =
+        DownloadRequest.newBuilder()
+            .setShardId(shardId)
+            .setSnapshot(true)
+            .setMinimumIndex(leader.getCommitIndex())
+            .build();
+    try (InputStream snapshot = new DownloadStream(context, leader.getNode(), request)) {
+      applier.importSnapshot(snapshot);
+    }
+    context.meters().counter("legate.cluster.snapshots.installed").increment();
+  }
+
+  ReadLogResponse readLog(String source, LogPosition after) {
+    ReadLogRequest request =
+        ReadLogRequest.newBuilder()
+            .setShardId(shardId)
+            .setTerm(after.term())
+            .setIndex(after.index())
+            .build();
+    return context
+        .getChannel(source, "control")
+        .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(4));
+  }
+
+  /** Returns the shard's other holders, {@code preferredSource} first and the leader next. */
+  List<String> listSources(Optional<String> preferredSource) {
+    Optional<String> leader = client.findLeader();
+    Set<String> sources = new LinkedHashSet<>();
+    preferredSource.ifPresent(sources::add);
+    leader.ifPresent(sources::add);
+    sources.addAll(context.topology().listExpectedMembers(shardId));
+    sources.remove(context.nodeName());
+    return List.copyOf(sources);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void downloadFile(DownloadRequest request, Optional<String> preferredSource)
+      throws IOException {
+    StoredFile file = request.getFile();
+    FileStore files = store.objects(request.getProjectId()).files();
+    IOException failure = null;
+    boolean goneAtLeader = false;
+    for (String source : listSources(preferredSource)) {
+      if (files.has(file)) {
+        return;
+      }
+      try (InputStream content = new DownloadStream(context, source, request)) {
+        files.receive(file, 0, content);
+      } catch (NoSuchFileException e) {
+        goneAtLeader |= client.findLeader().equals(Optional.of(source));
+      } catch (IOException | RefusedException e) {
+        failure =
+            new IOException("Cannot copy the file " + file.getSha256() + " from " + source, e);
+      }
+    }
+    if (!files.has(file)) {
+      throw goneAtLeader || failure == null ? new FileGoneException(file, failure) : failure;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.legate.cluster.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.raft.ConsensusGroup;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.core.number.UniqueIds;
+import dev.legate.storage.LogPosition;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's shards. It starts and deletes replicas as the topology places them. */
+public final class ShardRegistry implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ShardRegistry.class);
+
+  /** Lets fetches that are reading a replica finish after it has moved away. */
+  private static final Duration DELETION_DELAY = Duration.ofMinutes(10);
+
+  private final NodeContext context;
+  private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
+  private final Map<Integer, Deadline> scheduledDeletions = new HashMap<>();
+
+  public ShardRegistry(NodeContext context) throws IOException {
+    this.context = context;
+    Set<Integer> storedIds =
+        new TreeSet<>(GroupDirectory.listGroupIds(context.settings().dataDirectory()));
+    storedIds.add(SiteCluster.METADATA_SHARD_ID);
+    storedIds.forEach(id -> createReplica(get(id)));
+    registerGauge("legate.cluster.shards.held", shard -> shard.findReplica().isPresent() ? 1 : 0);
+    registerGauge(
+        "legate.cluster.shards.recovering",
+        shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
+    registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
+    registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
+  }
+
+  public void start() {
+    listReplicas().forEach(Replica::start);
+  }
+
+  public Shard get(int shardId) {
+    checkArgument(
+        shardId >= 0 && shardId < UniqueIds.MAX_SHARD_COUNT, "shardId=%s is out of range", shardId);
+    return shards.computeIfAbsent(shardId, id -> new Shard(id, context));
+  }
+
+  /** Returns the shards that the topology names. */
+  public List<Shard> list() {
+    return context.topology().get().getShardsList().stream()
+        .map(placement -> get(placement.getId()))
+        .toList();
+  }
+
+  /** Brings the set of local replicas in line with the topology. */
+  public void reconcile() throws IOException {
+    context.topology().reload();
+    for (Shard shard : Iterables.skip(list(), 1)) {
+      if (needsChange(shard, context.topology().getPlacement(shard.id()))) {
+        // Acting on an old topology could delete the wrong replica or found a shard a second time.
+        get(SiteCluster.METADATA_SHARD_ID).sync();
+        context.topology().reload();
+        ShardPlacement placement = context.topology().getPlacement(shard.id());
+        if (needsChange(shard, placement)) {
+          applyPlacement(shard, placement);
+        }
+      }
+    }
+  }
+
+  public void compactLogs() throws IOException {
+    for (Replica replica : listReplicas()) {
+      Optional<ConsensusGroup> group = replica.findGroup();
+      if (group.isPresent()) {
+        replica.compactor().compactIfDue(group.get());
+      }
+    }
+  }
+
+  /** Returns why each local replica that does not serve requests is waiting, by shard ID. */
+  public Map<Integer, String> describeProblems() {
+    Map<Integer, String> problems = new TreeMap<>();
+    shards.forEach((id, shard) ->
+        shard
+            .findReplica()
+            .flatMap(Replica::describeProblem)
+            .ifPresent(problem -> problems.put(id, problem)));
+    return problems;
+  }
+
+  @Override
+  public void close() {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      listReplicas().forEach(replica -> executor.execute(replica::close));
+    }
+  }
+
+  private boolean needsChange(Shard shard, ShardPlacement placement) throws IOException {
+    boolean running = shard.findReplica().isPresent();
+    if (isHolder(placement)) {
+      return !running || needsFounding(placement);
+    }
+    Deadline deletion = scheduledDeletions.get(shard.id());
+    return running || (deletion != null && deletion.isExpired());
+  }
+
+  private void applyPlacement(Shard shard, ShardPlacement placement) throws IOException {
+    Optional<Replica> stopped = shard.findReplica();
+    shard.setReplica(null);
+    stopped.ifPresent(Replica::close);
+    GroupDirectory directory = context.consensus().getDirectory(shard.id());
+    if (isHolder(placement)) {
+      if (needsFounding(placement)) {
+        context.store().openShard(shard.id()).destroy();
+        directory.createFounder(placement.getMembersList(), LogPosition.NONE);
+      } else if (scheduledDeletions.containsKey(shard.id())) {
+        // Its log still names this node as a member.
+        directory.delete();
+      }
+      scheduledDeletions.remove(shard.id());
+      createReplica(shard).start();
+    } else if (stopped.isPresent()) {
+      scheduledDeletions.put(shard.id(), Deadline.after(DELETION_DELAY));
+    } else {
+      logger.info(
+          "Shard {}: deleting the replica, which has moved to {}",
+          shard.id(),
+          placement.getMembersList());
+      // The directory goes last, because after a restart it is the reminder to finish.
+      context.store().openShard(shard.id()).destroy();
+      directory.delete();
+      scheduledDeletions.remove(shard.id());
+    }
+  }
+
+  private boolean isHolder(ShardPlacement placement) {
+    return Placements.listHolders(placement).contains(context.nodeName());
+  }
+
+  private boolean needsFounding(ShardPlacement placement) throws IOException {
+    GroupDirectory directory = context.consensus().getDirectory(placement.getId());
+    return placement.getCreating()
+        && !(directory.exists()
+            && directory.readInitialMembers().equals(placement.getMembersList()));
+  }
+
+  @CanIgnoreReturnValue
+  private Replica createReplica(Shard shard) {
+    Replica replica = new Replica(shard.id(), context, shard.client());
+    shard.setReplica(replica);
+    return replica;
+  }
+
+  private List<Replica> listReplicas() {
+    return shards.values().stream().flatMap(shard -> shard.findReplica().stream()).toList();
+  }
+
+  private void registerGauge(String name, ToLongFunction<Shard> value) {
+    Gauge.builder(name, () -> shards.values().stream().mapToLong(value).sum())
+        .register(context.meters());
+  }
+}

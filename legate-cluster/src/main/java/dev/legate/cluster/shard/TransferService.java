@@ -1,0 +1,187 @@
+package dev.legate.cluster.shard;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.ReadLogRequest;
+import dev.legate.cluster.proto.ReadLogResponse;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.cluster.rpc.RpcServer;
+import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.ShardSnapshot;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+
+/** Serves this node's files, snapshots and committed entries to the other nodes of its site. */
+public final class TransferService {
+  /** Takes one request and answers with the content in chunks. */
+  static final RpcMethod<DownloadRequest, BytesValue> DOWNLOAD =
+      RpcMethod.streaming(
+          "legate.Cluster/Download",
+          DownloadRequest.getDefaultInstance(),
+          BytesValue.getDefaultInstance());
+
+  /**
+   * Makes the callee fetch a file. It sends signs of life, and completes once the file is durable.
+   */
+  static final RpcMethod<DownloadRequest, Empty> PULL_FILE =
+      RpcMethod.streaming(
+          "legate.Cluster/PullFile",
+          DownloadRequest.getDefaultInstance(),
+          Empty.getDefaultInstance());
+
+  static final RpcMethod<ReadLogRequest, ReadLogResponse> READ_LOG =
+      RpcMethod.unary(
+          "legate.Cluster/ReadLog",
+          ReadLogRequest.getDefaultInstance(),
+          ReadLogResponse.getDefaultInstance());
+
+  /** A peer that sends nothing for this long is paused or cut off. */
+  static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A transfer may stall this long while either side works on its disk. */
+  static final Duration DISK_WORK_TIMEOUT = Duration.ofMinutes(1);
+
+  static final Duration LONG_POLL_TIME = Duration.ofMillis(250);
+
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final ShardRegistry shards;
+
+  public TransferService(ShardRegistry shards) {
+    this.shards = shards;
+  }
+
+  public void register(RpcServer server) {
+    server.registerStream(DOWNLOAD, (_, stream) -> serveDownload(stream));
+    server.registerStream(PULL_FILE, this::pullFile);
+    server.register(READ_LOG, (_, request) -> readLog(request));
+  }
+
+  private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
+    DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
+    Replica replica = shards.get(request.getShardId()).getReplica();
+    if (!replica
+        .applier()
+        .waitUntil(
+            applied -> applied.index() >= request.getMinimumIndex(),
+            Deadline.after(SILENCE_TIMEOUT))) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE,
+          "the source has not applied entry " + request.getMinimumIndex());
+    }
+    OutputStream output = new BufferedOutputStream(new ChunkOutputStream(stream), CHUNK_BYTES);
+    switch (request.getContentCase()) {
+      case FILE ->
+          writeFile(replica.store().objects(request.getProjectId()), request.getFile(), output);
+      case SNAPSHOT -> writeSnapshot(replica, output);
+      case ALL_OBJECTS -> replica.store().objects(request.getProjectId()).writeAllObjects(output);
+      case CONTENT_NOT_SET ->
+          throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
+    }
+    output.flush();
+  }
+
+  private static void writeFile(ProjectObjects objects, StoredFile file, OutputStream output)
+      throws IOException {
+    try (InputStream input = objects.files().open(file, 0)) {
+      input.transferTo(output);
+    } catch (NoSuchFileException e) {
+      throw new RefusedException(Refusal.Code.NOT_FOUND, "no file " + file.getSha256());
+    }
+  }
+
+  private static void writeSnapshot(Replica replica, OutputStream output) throws IOException {
+    boolean delivered = false;
+    replica.compactor().beginSnapshotTransfer();
+    try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
+      snapshot.writeTo(output);
+      delivered = true;
+    } finally {
+      replica.compactor().endSnapshotTransfer(delivered);
+    }
+  }
+
+  private void pullFile(NodeIdentity caller, RpcStream<Empty, DownloadRequest> stream)
+      throws InterruptedException {
+    DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
+    Future<?> download =
+        shards
+            .get(request.getShardId())
+            .getReplica()
+            .downloads()
+            .startFileDownload(request, Optional.of(caller.node()));
+    while (true) {
+      try {
+        download.get(1, SECONDS);
+        return;
+      } catch (TimeoutException e) {
+        stream.send(Empty.getDefaultInstance(), SILENCE_TIMEOUT);
+      } catch (ExecutionException e) {
+        throw new RefusedException(
+            Refusal.Code.UNAVAILABLE, String.valueOf(Throwables.getRootCause(e).getMessage()));
+      }
+    }
+  }
+
+  private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
+    Replica replica = shards.get(request.getShardId()).getReplica();
+    replica
+        .applier()
+        .waitUntil(applied -> applied.index() > request.getIndex(), Deadline.after(LONG_POLL_TIME));
+    Optional<List<CommittedEntry>> entries =
+        replica
+            .findGroup()
+            .orElseThrow(
+                () -> new RefusedException(Refusal.Code.UNAVAILABLE, "the source has no open log"))
+            .readEntriesAfter(new LogPosition(request.getTerm(), request.getIndex()));
+    return ReadLogResponse.newBuilder()
+        .addAllEntries(entries.orElse(List.of()))
+        .setSnapshotRequired(entries.isEmpty())
+        .build();
+  }
+
+  private static final class ChunkOutputStream extends OutputStream {
+    private final RpcStream<BytesValue, ?> stream;
+
+    ChunkOutputStream(RpcStream<BytesValue, ?> stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      for (int sent = 0; sent < length; sent += CHUNK_BYTES) {
+        ByteString chunk =
+            ByteString.copyFrom(bytes, offset + sent, Math.min(CHUNK_BYTES, length - sent));
+        stream.send(BytesValue.of(chunk), DISK_WORK_TIMEOUT);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Shards as one node sees them: submitting, applying, reading, and the life of a replica. */
+package dev.legate.cluster.shard;

@@ -1,0 +1,166 @@
+package dev.legate.cluster.topology;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.proto.TopologyNode;
+import dev.legate.core.number.UniqueIds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Decides where shards belong. It has no state beyond one plan and does no I/O. */
+public final class PlacementPlanner {
+  static final int REPLICA_COUNT = 3;
+
+  /** Bounds the snapshot traffic that mere rebalancing sends to one node. */
+  private static final int MAX_INCOMING_MOVES = 2;
+
+  private final Topology.Builder plan;
+  private final List<String> stayingNodes;
+  private final List<String> destinations;
+  private final Multiset<String> replicaCounts = HashMultiset.create();
+  private final Multiset<String> incomingCounts = HashMultiset.create();
+
+  private PlacementPlanner(Topology topology, Predicate<String> isReachable) {
+    plan = topology.toBuilder();
+    stayingNodes =
+        topology.getNodesList().stream()
+            .filter(node -> !node.getLeaving())
+            .map(TopologyNode::getName)
+            .toList();
+    destinations = stayingNodes.stream().filter(isReachable).toList();
+    countReplicas();
+  }
+
+  /** Returns the topology of a new site, which is the same for any order of {@code nodes}. */
+  public static Topology planSite(String site, List<NodeAddress> nodes, int shardCount) {
+    checkArgument(!nodes.isEmpty(), "A site needs at least one node");
+    checkArgument(
+        nodes.stream().map(NodeAddress::name).distinct().count() == nodes.size(),
+        "Node names must be distinct: %s",
+        nodes);
+    checkArgument(
+        shardCount >= 1 && shardCount < UniqueIds.MAX_SHARD_COUNT,
+        "shardCount=%s must be between 1 and %s",
+        shardCount,
+        UniqueIds.MAX_SHARD_COUNT - 1);
+    Topology.Builder empty =
+        Topology.newBuilder()
+            .setSite(site)
+            .setShardsPerThreeNodes(
+                Math.max(1, shardCount * REPLICA_COUNT / Math.max(REPLICA_COUNT, nodes.size())));
+    nodes.stream()
+        .sorted(Comparator.comparing(NodeAddress::name))
+        .map(SiteTopology::toTopologyNode)
+        .forEach(empty::addNodes);
+    PlacementPlanner planner = new PlacementPlanner(empty.build(), _ -> true);
+    planner.addShards(shardCount);
+    planner.plan.getShardsBuilder(SiteCluster.METADATA_SHARD_ID).setCreating(false);
+    return planner.plan.build();
+  }
+
+  /** Returns {@code topology} with the next steps towards a balanced site, if there are any. */
+  static Topology planNextSteps(Topology topology, Predicate<String> isReachable) {
+    PlacementPlanner planner = new PlacementPlanner(topology, isReachable);
+    planner.plan.getShardsBuilderList().forEach(planner::restoreReplicaCount);
+    // Optional work waits while any node is down, which would otherwise skew it.
+    if (planner.destinations.equals(planner.stayingNodes)) {
+      int shardCount =
+          planner.stayingNodes.size() * topology.getShardsPerThreeNodes() / REPLICA_COUNT;
+      planner.addShards(Math.min(shardCount, UniqueIds.MAX_SHARD_COUNT - 1));
+      planner.plan.getShardsBuilderList().stream().skip(1).forEach(planner::rebalance);
+    }
+    planner.dropEmptiedNodes();
+    return planner.plan.build();
+  }
+
+  private void addShards(int projectShardCount) {
+    while (plan.getShardsCount() <= projectShardCount) {
+      plan.addShards(
+          ShardPlacement.newBuilder()
+              .setId(plan.getShardsCount())
+              .setCreating(true)
+              .addAllMembers(fillMembers(List.of())));
+      countReplicas();
+    }
+  }
+
+  private void restoreReplicaCount(ShardPlacement.Builder shard) {
+    List<String> desired = Placements.listDesiredMembers(shard);
+    List<String> filled = fillMembers(desired.stream().filter(stayingNodes::contains).toList());
+    // A leaving member stays until its successor is reachable.
+    if (!filled.equals(desired) && filled.size() >= Math.min(desired.size(), stayingNodes.size())) {
+      startMove(shard, filled);
+    }
+  }
+
+  private void rebalance(ShardPlacement.Builder shard) {
+    List<String> members = new ArrayList<>(shard.getMembersList());
+    Optional<String> destination = findLeastLoadedNode(members);
+    if (shard.getCreating() || shard.getTargetMembersCount() > 0 || destination.isEmpty()) {
+      return;
+    }
+    String source = Collections.max(members, Comparator.comparingInt(replicaCounts::count));
+    if (replicaCounts.count(source) > replicaCounts.count(destination.get()) + 1
+        && incomingCounts.count(destination.get()) < MAX_INCOMING_MOVES) {
+      members.set(members.indexOf(source), destination.get());
+      startMove(shard, members);
+    }
+  }
+
+  private void startMove(ShardPlacement.Builder shard, List<String> members) {
+    if (shard.getCreating()) {
+      shard.clearMembers().addAllMembers(members);
+    } else {
+      shard.clearTargetMembers().addAllTargetMembers(members);
+    }
+    countReplicas();
+  }
+
+  private void dropEmptiedNodes() {
+    Set<String> holders = new HashSet<>();
+    plan.getShardsList().forEach(shard -> holders.addAll(Placements.listHolders(shard)));
+    List<TopologyNode> remaining =
+        plan.getNodesList().stream()
+            .filter(node -> !node.getLeaving() || holders.contains(node.getName()))
+            .toList();
+    plan.clearNodes().addAllNodes(remaining);
+  }
+
+  private List<String> fillMembers(List<String> kept) {
+    List<String> members = new ArrayList<>(kept);
+    for (int count = kept.size(); count < REPLICA_COUNT; count++) {
+      findLeastLoadedNode(members).ifPresent(members::add);
+    }
+    return members;
+  }
+
+  private Optional<String> findLeastLoadedNode(List<String> excluded) {
+    return destinations.stream()
+        .filter(node -> !excluded.contains(node))
+        .min(Comparator.comparingInt(replicaCounts::count));
+  }
+
+  private void countReplicas() {
+    replicaCounts.clear();
+    incomingCounts.clear();
+    for (ShardPlacement shard : Iterables.skip(plan.getShardsList(), 1)) {
+      replicaCounts.addAll(Placements.listDesiredMembers(shard));
+      shard.getTargetMembersList().stream()
+          .filter(node -> !shard.getMembersList().contains(node))
+          .forEach(incomingCounts::add);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.legate.cluster.topology;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+
+/** Maps projects to shards. An assignment never changes, so even a stale copy of it is right. */
+public final class ProjectDirectory {
+  private static final String KEY_PREFIX = "cluster/project/";
+  private static final int MAX_CACHED_PROJECTS = 100_000;
+
+  private final SiteCluster cluster;
+  private final ProjectView localCatalog;
+  private final Cache<Long, Integer> shardIds =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_PROJECTS).executor(Runnable::run).build();
+  private final AtomicInteger nextChoice = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  public ProjectDirectory(SiteCluster cluster, ProjectView localCatalog) {
+    this.cluster = cluster;
+    this.localCatalog = localCatalog;
+  }
+
+  /** Returns the project's shard, assigning one if it has none. */
+  public int getShardId(long projectId) {
+    if (projectId == ProjectView.CATALOG_ID) {
+      return SiteCluster.METADATA_SHARD_ID;
+    }
+    Integer shardId = shardIds.getIfPresent(projectId);
+    if (shardId == null) {
+      String key = KEY_PREFIX + projectId;
+      shardId = findShardId(localCatalog, key).orElseGet(() -> assignShard(key));
+      shardIds.put(projectId, shardId);
+    }
+    return shardId;
+  }
+
+  /** Like {@link #getShardId}, but assigns concurrently, so that assignments share log entries. */
+  public List<Integer> getShardIds(List<Long> projectIds) {
+    Set<Long> uncached =
+        projectIds.stream()
+            .filter(id -> shardIds.getIfPresent(id) == null)
+            .collect(Collectors.toSet());
+    Map<Long, Integer> loaded = Parallel.computeAll(uncached, this::getShardId);
+    return projectIds.stream()
+        .map(id -> Objects.requireNonNullElseGet(loaded.get(id), () -> getShardId(id)))
+        .toList();
+  }
+
+  private int assignShard(String key) {
+    List<Integer> candidates = Placements.listProjectShards(SiteTopology.read(cluster.catalog()));
+    if (candidates.isEmpty()) {
+      throw new RefusedException(Refusal.Code.UNAVAILABLE, "the site is still creating its shards");
+    }
+    int choice = candidates.get(Math.floorMod(nextChoice.getAndIncrement(), candidates.size()));
+    CommandResult result;
+    try {
+      result =
+          cluster.submit(
+              SiteTopology.createCompareAndSet(
+                  key, ByteString.EMPTY, ByteString.copyFromUtf8(Integer.toString(choice))));
+    } catch (OutcomeUnknownException e) {
+      // The caller's own request has not been sent, so its outcome is known.
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE, "cannot assign the project to a shard; try again");
+    }
+    // A conflict means that another node assigned a shard first.
+    return findShardId(cluster.syncCatalog(), key)
+        .orElseThrow(() -> new RefusedException(result.getRefusal()));
+  }
+
+  private static Optional<Integer> findShardId(ProjectView catalog, String key) {
+    return catalog.local().find(key).map(value -> Integer.valueOf(value.toStringUtf8()));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.legate.cluster.topology;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.proto.TopologyNode;
+import dev.legate.cluster.raft.PeerDirectory;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** This node's copy of the topology, completed by the addresses in its own settings. */
+public final class SiteTopology implements PeerDirectory {
+  private static final String KEY = "cluster/topology";
+
+  private final Map<String, NodeAddress> configuredNodes = new LinkedHashMap<>();
+  private final ProjectView localCatalog;
+  private volatile Topology topology;
+
+  public SiteTopology(NodeSettings settings, ProjectView localCatalog) {
+    this.localCatalog = localCatalog;
+    topology = read(localCatalog);
+    settings.seeds().forEach(seed -> configuredNodes.put(seed.name(), seed));
+    configuredNodes.put(settings.self().name(), settings.self());
+  }
+
+  /** Returns the stored topology, which has no shards until the site's first leader writes it. */
+  public static Topology read(ProjectView catalog) {
+    try {
+      return Topology.parseFrom(catalog.local().find(KEY).orElse(ByteString.EMPTY));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Corrupt value: key=" + KEY, e);
+    }
+  }
+
+  /** Returns a command that is refused with {@code CONFLICT} unless {@code expected} is current. */
+  public static Command createUpdate(Topology expected, Topology updated) {
+    return createCompareAndSet(KEY, expected.toByteString(), updated.toByteString());
+  }
+
+  static Command createCompareAndSet(String key, ByteString expected, ByteString updated) {
+    return Command.newBuilder()
+        .setProjectId(ProjectView.CATALOG_ID)
+        .setLocalWrite(
+            LocalWrite.newBuilder()
+                .addMutations(
+                    LocalMutation.newBuilder()
+                        .setKey(key)
+                        .setExpectedValue(expected)
+                        .setValue(updated)))
+        .build();
+  }
+
+  public static NodeAddress toAddress(TopologyNode node) {
+    return new NodeAddress(node.getName(), node.getHost(), node.getRpcPort(), node.getRaftPort());
+  }
+
+  static TopologyNode toTopologyNode(NodeAddress address) {
+    return TopologyNode.newBuilder()
+        .setName(address.name())
+        .setHost(address.host())
+        .setRpcPort(address.rpcPort())
+        .setRaftPort(address.raftPort())
+        .build();
+  }
+
+  public Topology get() {
+    return topology;
+  }
+
+  public synchronized void reload() {
+    topology = read(localCatalog);
+  }
+
+  /** Returns a placement without members for a shard that this copy does not have. */
+  public ShardPlacement getPlacement(int shardId) {
+    Topology current = topology;
+    return shardId >= 0 && shardId < current.getShardsCount()
+        ? current.getShards(shardId)
+        : ShardPlacement.getDefaultInstance();
+  }
+
+  public List<NodeAddress> listNodes() {
+    List<NodeAddress> nodes =
+        topology.getNodesList().stream().map(SiteTopology::toAddress).toList();
+    return nodes.isEmpty() ? List.copyOf(configuredNodes.values()) : nodes;
+  }
+
+  /** Prefers the settings, so that a whole site can move to new addresses while it is stopped. */
+  @Override
+  public Optional<NodeAddress> findAddress(String node) {
+    return Optional.ofNullable(configuredNodes.get(node))
+        .or(() -> Placements.findNode(topology, node).map(SiteTopology::toAddress));
+  }
+
+  @Override
+  public List<String> listExpectedMembers(int shardId) {
+    Set<String> nodes = Placements.listHolders(getPlacement(shardId));
+    if (shardId == SiteCluster.METADATA_SHARD_ID) {
+      // Every voter that this copy names may have been replaced since.
+      nodes.addAll(configuredNodes.keySet());
+    }
+    return List.copyOf(nodes);
+  }
+}

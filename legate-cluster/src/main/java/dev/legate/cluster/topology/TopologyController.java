@@ -1,0 +1,102 @@
+package dev.legate.cluster.topology;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.ConsensusNode;
+import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.raft.Quorums;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advances the topology on the leader of the metadata shard. Every update is a compare-and-set, so
+ * a deposed leader can do no harm.
+ */
+public final class TopologyController {
+  private static final Logger logger = LoggerFactory.getLogger(TopologyController.class);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+
+  private final SiteCluster cluster;
+  private final SiteTopology topology;
+  private final ConsensusNode consensus;
+  private final IntFunction<GroupClient> clients;
+  private final Optional<Topology> foundingTopology;
+
+  public TopologyController(
+      SiteCluster cluster,
+      SiteTopology topology,
+      ConsensusNode consensus,
+      IntFunction<GroupClient> clients,
+      Optional<Topology> foundingTopology) {
+    this.cluster = cluster;
+    this.topology = topology;
+    this.consensus = consensus;
+    this.clients = clients;
+    this.foundingTopology = foundingTopology;
+  }
+
+  /** Records the steps that have finished, or else starts the next ones. */
+  public void advance() {
+    if (!cluster.isLeader(SiteCluster.METADATA_SHARD_ID)) {
+      return;
+    }
+    Topology current = topology.get();
+    Topology updated =
+        current.getShardsCount() == 0 ? foundingTopology.orElse(current) : recordProgress(current);
+    // Nodes are probed only when there is something to plan.
+    if (updated.equals(current)
+        && !PlacementPlanner.planNextSteps(current, _ -> true).equals(current)) {
+      updated = PlacementPlanner.planNextSteps(current, this::isReachable);
+    }
+    if (!updated.equals(current)
+        && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {
+      updated.getShardsList().stream()
+          .filter(shard -> !current.getShardsList().contains(shard))
+          .forEach(TopologyController::logPlacement);
+    }
+  }
+
+  private Topology recordProgress(Topology current) {
+    Topology.Builder updated = current.toBuilder();
+    for (ShardPlacement.Builder shard : updated.getShardsBuilderList()) {
+      List<String> desired = List.copyOf(Placements.listDesiredMembers(shard));
+      if ((shard.getCreating() || shard.getTargetMembersCount() > 0)
+          && hasMembers(shard.getId(), desired)) {
+        shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(desired);
+      }
+    }
+    return updated.build();
+  }
+
+  private boolean hasMembers(int shardId, List<String> members) {
+    return clients
+        .apply(shardId)
+        .confirmLeader(Deadline.after(CONFIRMATION_TIMEOUT))
+        .filter(Quorums::hasSettledMembership)
+        .filter(leader -> Set.copyOf(leader.getMembersList()).equals(Set.copyOf(members)))
+        .isPresent();
+  }
+
+  private boolean isReachable(String node) {
+    return consensus.tryFetchStatus(node, SiteCluster.METADATA_SHARD_ID).isPresent();
+  }
+
+  private static void logPlacement(ShardPlacement shard) {
+    if (shard.getTargetMembersCount() > 0) {
+      logger.info(
+          "Shard {} is moving from {} to {}",
+          shard.getId(),
+          shard.getMembersList(),
+          shard.getTargetMembersList());
+    } else if (!shard.getCreating()) {
+      logger.info("Shard {} is on {}", shard.getId(), shard.getMembersList());
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package dev.legate.cluster;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.tls.CertificateAuthority;
+import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.StorageConfig;
+import dev.legate.storage.io.Disk;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** One site whose nodes run in this JVM, with real sockets, TLS and disks. */
+final class TestSite implements AutoCloseable {
+  static final String SITE = "frankfurt";
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+  private static final AtomicInteger nextPort =
+      new AtomicInteger(5000 + ThreadLocalRandom.current().nextInt(4000));
+
+  private record RunningNode(ClusterNode cluster, NodeStore store, MeterRegistry meters) {}
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final CertificateAuthority authority;
+  private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
+  private final Map<String, RunningNode> running = new ConcurrentHashMap<>();
+  private final List<NodeAddress> founders;
+
+  TestSite(Path directory, ClusterConfig config, String... founderNames) throws IOException {
+    this.directory = directory;
+    this.config = config;
+    authority = CertificateAuthority.create(directory.resolve("authority"));
+    founders = Stream.of(founderNames).map(TestSite::allocateAddress).toList();
+    for (NodeAddress founder : founders) {
+      configureNode(founder);
+    }
+  }
+
+  /** Starts a site with one project shard. */
+  static TestSite create(Path directory, String... nodes) throws IOException {
+    return create(directory, ClusterConfig.defaults(), 1, nodes);
+  }
+
+  static TestSite create(Path directory, ClusterConfig config, int shardCount, String... nodes)
+      throws IOException {
+    TestSite site = new TestSite(directory, config, nodes);
+    for (String node : nodes) {
+      SiteBootstrap.prepare(site.getDataDirectory(node), SITE, site.founders, shardCount);
+    }
+    site.start(nodes);
+    site.awaitReady(nodes);
+    return site;
+  }
+
+  static ClusterConfig createConfig(Duration requestTimeout, long raftLogRetentionBytes) {
+    ClusterConfig defaults = ClusterConfig.defaults();
+    return new ClusterConfig(
+        defaults.electionTimeout(),
+        requestTimeout,
+        defaults.maxCatalogStaleness(),
+        defaults.maxQueuedBytes(),
+        raftLogRetentionBytes,
+        defaults.payloadRetention(),
+        defaults.recordRetention());
+  }
+
+  static Command createWrite(long projectId, String key, String value) {
+    return createCommand(
+        projectId, LocalMutation.newBuilder().setKey(key).setValue(ByteString.copyFromUtf8(value)));
+  }
+
+  static Command createCompareAndSet(long projectId, String key, String expected, String value) {
+    return createCommand(
+        projectId,
+        LocalMutation.newBuilder()
+            .setKey(key)
+            .setExpectedValue(ByteString.copyFromUtf8(expected))
+            .setValue(ByteString.copyFromUtf8(value)));
+  }
+
+  static void waitUntil(Callable<Boolean> condition) {
+    await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .until(condition);
+  }
+
+  NodeAddress configureSpareNode(String name) throws IOException {
+    NodeAddress address = allocateAddress(name);
+    configureNode(address);
+    return address;
+  }
+
+  NodeSettings getSettings(String node) {
+    return settings.get(node);
+  }
+
+  Path getDataDirectory(String node) {
+    return settings.get(node).dataDirectory();
+  }
+
+  NodeStore openStore(String node) throws IOException {
+    return NodeStore.open(
+        getDataDirectory(node).resolve("store"),
+        StorageConfig.defaults(),
+        new SimpleMeterRegistry());
+  }
+
+  void start(String... nodes) throws IOException {
+    for (String node : nodes) {
+      NodeStore store = openStore(node);
+      MeterRegistry meters = new SimpleMeterRegistry();
+      ClusterNode cluster = ClusterNode.open(settings.get(node), config, store, meters);
+      cluster.start();
+      running.put(node, new RunningNode(cluster, store, meters));
+    }
+  }
+
+  /** Stops the nodes without a handover of leadership. */
+  void stop(String... nodes) {
+    for (String node : nodes) {
+      RunningNode stopped = running.remove(node);
+      stopped.cluster().close();
+      stopped.store().close();
+    }
+  }
+
+  void awaitReady(String... nodes) {
+    waitUntil(() -> Stream.of(nodes).allMatch(node -> getNode(node).isReady()));
+  }
+
+  ClusterNode getNode(String node) {
+    return running.get(node).cluster();
+  }
+
+  MeterRegistry getMeters(String node) {
+    return running.get(node).meters();
+  }
+
+  String awaitLeader(int shardId) {
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                running.keySet().stream().filter(node -> getNode(node).isLeader(shardId)).findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  List<String> listOtherNodes(String node) {
+    return settings.keySet().stream().filter(name -> !name.equals(node)).toList();
+  }
+
+  void write(String node, long projectId, String key, String value) {
+    RefusedException.requireAccepted(getNode(node).submit(createWrite(projectId, key, value)));
+  }
+
+  /** Returns the empty string for a missing key. */
+  String read(String node, long projectId, String key) {
+    try (ProjectHandle project = getNode(node).read(projectId)) {
+      return project.view().local().find(key).orElse(ByteString.EMPTY).toStringUtf8();
+    }
+  }
+
+  void wipeDisk(String node) throws IOException {
+    Disk.deleteRecursively(getDataDirectory(node));
+  }
+
+  void saveDisk(String node) throws IOException {
+    Path source = getDataDirectory(node);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, source.resolveSibling("saved").resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  void rollBackDisk(String node) throws IOException {
+    wipeDisk(node);
+    Files.move(getDataDirectory(node).resolveSibling("saved"), getDataDirectory(node));
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().toArray(String[]::new));
+  }
+
+  private static Command createCommand(long projectId, LocalMutation.Builder mutation) {
+    return Command.newBuilder()
+        .setProjectId(projectId)
+        .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
+        .build();
+  }
+
+  private void configureNode(NodeAddress address) throws IOException {
+    Path root = directory.resolve(address.name());
+    TlsFiles tls = authority.issue(SITE, address.name(), root.resolve("tls"));
+    settings.put(
+        address.name(),
+        new NodeSettings(SITE, address, address.host(), root.resolve("data"), tls, founders));
+  }
+
+  private static NodeAddress allocateAddress(String name) {
+    return new NodeAddress(name, "127.0.0.1", allocatePort(), allocatePort());
+  }
+
+  private static int allocatePort() {
+    try (ServerSocket socket =
+        new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      return allocatePort();
+    }
+  }
+}
