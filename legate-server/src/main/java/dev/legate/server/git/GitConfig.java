@@ -10,22 +10,22 @@ import java.time.Duration;
  * @param maxRequests pushes and fetches in progress, beyond which more are refused
  * @param maxRequestsPerUser the same limit for one user
  * @param bulkThreads long-running transfers that may use a processor at the same time
- * @param maxBulkTransfers long-running transfers in progress; each holds memory for its objects
- * @param queueTimeout how long a transfer waits to become one of them
+ * @param maxClones clones in progress; each holds memory for its objects
+ * @param queueTimeout how long a clone waits to become one of them
  * @param cacheBytes heap for ref advertisements and for responses to repeated fetches
  */
 public record GitConfig(
     int maxRequests,
     int maxRequestsPerUser,
     int bulkThreads,
-    int maxBulkTransfers,
+    int maxClones,
     Duration queueTimeout,
     long cacheBytes) {
   public GitConfig {
     checkPositive("maxRequests", maxRequests);
     checkPositive("maxRequestsPerUser", maxRequestsPerUser);
     checkPositive("bulkThreads", bulkThreads);
-    checkPositive("maxBulkTransfers", maxBulkTransfers);
+    checkPositive("maxClones", maxClones);
   }
 
   public static GitConfig defaults() {

@@ -1,0 +1,137 @@
+package dev.legate.server.git;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.ref.RefNames;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PacketLineOut;
+
+/** Lists refs for a fetch. Review refs are streamed from the database, and only if requested. */
+final class FetchAdvertiser {
+  private static final List<String> V2_CAPABILITIES =
+      List.of(
+          "version 2",
+          PacketLines.AGENT,
+          "ls-refs=unborn",
+          "fetch=shallow wait-for-done filter",
+          "server-option",
+          PacketLines.OBJECT_FORMAT);
+  private static final String V0_CAPABILITIES =
+      "multi_ack multi_ack_detailed thin-pack side-band side-band-64k ofs-delta shallow deepen-since deepen-not"
+          + " no-progress include-tag allow-tip-sha1-in-want allow-reachable-sha1-in-want filter "
+          + PacketLines.OBJECT_FORMAT
+          + " "
+          + PacketLines.AGENT;
+
+  private final ProjectView view;
+  private final RefListing listing;
+  private final String headTarget;
+  private final OutputStream output;
+  private final PacketLineOut packets;
+
+  FetchAdvertiser(ProjectView view, RefListing listing, String defaultBranch, OutputStream output) {
+    this.view = view;
+    this.listing = listing;
+    this.headTarget = RefNames.BRANCH_PREFIX + defaultBranch;
+    this.output = output;
+    packets = PacketLines.newWriter(output);
+  }
+
+  static void writeV2Capabilities(OutputStream output) throws IOException {
+    PacketLineOut packets = PacketLines.newWriter(output);
+    for (String capability : V2_CAPABILITIES) {
+      packets.writeString(capability + "\n");
+    }
+    packets.end();
+  }
+
+  /** Answers {@code ls-refs}. */
+  void writeV2Refs(FetchCommand command) throws IOException {
+    boolean peel = command.arguments().contains("peel");
+    for (String prefix : removeRedundantPrefixes(command.listValues("ref-prefix"))) {
+      if (Constants.HEAD.startsWith(prefix)) {
+        writeV2Head(command);
+      }
+      listing.writeMatching(prefix, peel, output);
+      if (RefNames.isReviewRef(prefix)
+          || RefNames.PULL_PREFIX.startsWith(prefix)
+          || RefNames.CHANGES_PREFIX.startsWith(prefix)) {
+        writeReviewRefs(prefix);
+      }
+    }
+    packets.end();
+  }
+
+  /** Lists every ref, because a version 0 client can fetch only the names that it was shown. */
+  void writeV0Refs(boolean stateless) throws IOException {
+    String capabilities = V0_CAPABILITIES + (stateless ? " no-done" : "");
+    Optional<ListedRef> head = listing.find(headTarget);
+    List<String> lines = new ArrayList<>();
+    head.ifPresent(ref -> lines.add(ref.id().name() + " HEAD"));
+    for (ListedRef ref : listing.list("")) {
+      lines.add(ref.formatIdAndName());
+      if (ref.peeledId() != null) {
+        lines.add(ref.peeledId().name() + " " + ref.name().toStringUtf8() + "^{}");
+      }
+    }
+    boolean empty = lines.isEmpty();
+    String firstLine = empty ? ObjectId.zeroId().name() + " capabilities^{}" : lines.removeFirst();
+    packets.writeString(
+        firstLine
+            + "\0"
+            + capabilities
+            + (head.isPresent() ? " symref=HEAD:" + headTarget : "")
+            + "\n");
+    for (String line : lines) {
+      packets.writeString(line + "\n");
+    }
+    // The protocol allows no ref after the line that stands for an empty repository.
+    if (!empty) {
+      writeReviewRefs("");
+    }
+    packets.end();
+  }
+
+  /**
+   * Returns sorted prefixes of which none starts with another. No prefix at all matches any name.
+   */
+  static List<String> removeRedundantPrefixes(List<String> prefixes) {
+    List<String> disjoint = new ArrayList<>();
+    for (String prefix : prefixes.stream().sorted().toList()) {
+      if (disjoint.isEmpty() || !prefix.startsWith(disjoint.getLast())) {
+        disjoint.add(prefix);
+      }
+    }
+    return disjoint.isEmpty() ? List.of("") : disjoint;
+  }
+
+  private void writeV2Head(FetchCommand command) throws IOException {
+    String target = command.arguments().contains("symrefs") ? " symref-target:" + headTarget : "";
+    Optional<ListedRef> head = listing.find(headTarget);
+    if (head.isPresent()) {
+      packets.writeString(head.get().id().name() + " HEAD" + target + "\n");
+    } else if (!target.isEmpty() && command.arguments().contains("unborn")) {
+      packets.writeString("unborn HEAD" + target + "\n");
+    }
+  }
+
+  private void writeReviewRefs(String prefix) {
+    view.refs()
+        .scanReviewRefs(
+            prefix,
+            ref -> {
+              try {
+                packets.writeString(ref.getObjectId() + " " + ref.getName() + "\n");
+                return true;
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+}

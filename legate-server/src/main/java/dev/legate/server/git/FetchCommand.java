@@ -1,0 +1,88 @@
+package dev.legate.server.git;
+
+import static dev.legate.server.git.PacketLines.createProtocolError;
+
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.transport.PacketLineIn;
+import org.eclipse.jgit.transport.PacketLineOut;
+
+/** One request of gitprotocol-v2(5). Its capabilities are dropped, as none affects the response. */
+record FetchCommand(String name, List<String> arguments) {
+  /** About 650,000 object IDs, which the checkout of a large partial clone can request at once. */
+  static final long MAX_BYTES = 32 << 20;
+
+  private static final String COMMAND_PREFIX = "command=";
+
+  /** Returns the next command, or nothing if the client has ended the session. */
+  static Optional<FetchCommand> read(InputStream input) {
+    PacketLineIn packets = new PacketLineIn(input, MAX_BYTES);
+    String name = null;
+    try {
+      String line = packets.readString();
+      for (;
+          !PacketLineIn.isEnd(line) && !PacketLineIn.isDelimiter(line);
+          line = packets.readString()) {
+        PacketLines.checkObjectFormat(line);
+        if (line.startsWith(COMMAND_PREFIX)) {
+          name = line.substring(COMMAND_PREFIX.length());
+        }
+      }
+      if (PacketLineIn.isEnd(line)) {
+        return name == null ? Optional.empty() : Optional.of(new FetchCommand(name, List.of()));
+      }
+      if (name == null) {
+        throw createProtocolError("the request has arguments but no command");
+      }
+      return Optional.of(new FetchCommand(name, readArguments(packets)));
+    } catch (PacketLineIn.InputOverLimitIOException e) {
+      throw createProtocolError("a fetch request is limited to %d MiB".formatted(MAX_BYTES >> 20));
+    } catch (EOFException e) {
+      if (name == null) {
+        return Optional.empty();
+      }
+      throw createProtocolError("the request ends within the command " + name);
+    } catch (IOException e) {
+      throw createProtocolError("malformed fetch request: " + e.getMessage());
+    }
+  }
+
+  /** Returns what follows {@code key} and a space, for each argument that starts so. */
+  List<String> listValues(String key) {
+    String prefix = key + " ";
+    return arguments.stream()
+        .filter(argument -> argument.startsWith(prefix))
+        .map(argument -> argument.substring(prefix.length()))
+        .toList();
+  }
+
+  byte[] encode() throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    PacketLineOut packets = PacketLines.newWriter(buffer);
+    packets.writeString(COMMAND_PREFIX + name);
+    packets.writeDelim();
+    for (String argument : arguments) {
+      packets.writeString(argument);
+    }
+    packets.end();
+    return buffer.toByteArray();
+  }
+
+  private static List<String> readArguments(PacketLineIn packets) throws IOException {
+    List<String> arguments = new ArrayList<>();
+    for (String line = packets.readString();
+        !PacketLineIn.isEnd(line);
+        line = packets.readString()) {
+      if (line.isEmpty()) {
+        throw createProtocolError("the request has an empty argument");
+      }
+      arguments.add(line);
+    }
+    return arguments;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.legate.server.git;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.AdmissionControl.Transfer;
+import dev.legate.storage.LegateRepository;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Optional;
+import org.eclipse.jgit.errors.PackProtocolException;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.Ref;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.transport.ServiceMayNotContinueException;
+import org.eclipse.jgit.transport.SideBandOutputStream;
+
+/** Serves {@code git-upload-pack} on any transport, on a node that holds the project. */
+public final class FetchService {
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final RefListingCache listings;
+  private final ResponseCache responses;
+  private final AdmissionControl admission;
+
+  FetchService(
+      SiteCluster cluster,
+      Federation federation,
+      RefListingCache listings,
+      ResponseCache responses,
+      AdmissionControl admission) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.listings = listings;
+    this.responses = responses;
+    this.admission = admission;
+  }
+
+  /** Serves a whole session on a bidirectional transport such as SSH. */
+  public void serveConnection(
+      ProjectAccess access, ProtocolVersion version, InputStream input, OutputStream output)
+      throws IOException {
+    advertise(access, version, /* stateless= */ false, output);
+    do {
+      output.flush();
+    } while (serve(access, version, /* stateless= */ false, input, output));
+    output.flush();
+  }
+
+  void advertise(
+      ProjectAccess access, ProtocolVersion version, boolean stateless, OutputStream output)
+      throws IOException {
+    if (access.has(Permission.WRITE)) {
+      federation.noteUserActivity(access.projectId(), access.principal().login());
+    }
+    if (version == ProtocolVersion.V2) {
+      FetchAdvertiser.writeV2Capabilities(output);
+      return;
+    }
+    try (Transfer transfer = admission.admit(access.principal().login());
+        ProjectHandle project = cluster.read(access.projectId())) {
+      newAdvertiser(access, project, transfer.meter(output)).writeV0Refs(stateless);
+    }
+  }
+
+  /** Serves one request, and returns whether another may follow it. */
+  boolean serve(
+      ProjectAccess access,
+      ProtocolVersion version,
+      boolean stateless,
+      InputStream input,
+      OutputStream output)
+      throws IOException {
+    try {
+      if (version == ProtocolVersion.V0) {
+        serveV0(access, stateless, input, output);
+        return false;
+      }
+      Optional<FetchCommand> command = FetchCommand.read(input);
+      if (command.isPresent()) {
+        serveV2(access, command.get(), output);
+      }
+      return command.isPresent();
+    } catch (ServiceMayNotContinueException e) {
+      // Once the pack has been announced, Git expects errors on side band 3.
+      PacketLines.newWriter(output)
+          .writeString((char) SideBandOutputStream.CH_ERROR + e.getMessage() + "\n");
+      return false;
+    } catch (RefusedException | PackProtocolException | IllegalArgumentException e) {
+      PacketLines.newWriter(output)
+          .writeString("ERR " + PacketLines.sanitize(String.valueOf(e.getMessage())) + "\n");
+      return false;
+    }
+  }
+
+  private void serveV0(
+      ProjectAccess access, boolean stateless, InputStream input, OutputStream output)
+      throws IOException {
+    try (Transfer transfer = admission.admit(access.principal().login());
+        ProjectHandle project = cluster.read(access.projectId());
+        Repository repository = openRepository(access, project);
+        PackSender sender = new PackSender(repository, ProtocolVersion.V0, stateless, transfer)) {
+      // In version 0, JGit resolves include-tag and deepen-not among the advertised refs.
+      sender.setAdvertisedRefs(
+          repository.getRefDatabase().getRefs().stream().collect(toMap(Ref::getName, ref -> ref)));
+      sender.send(input, transfer.meter(output));
+    }
+  }
+
+  private void serveV2(ProjectAccess access, FetchCommand command, OutputStream output)
+      throws IOException {
+    try (Transfer transfer = admission.admit(access.principal().login());
+        ProjectHandle project = cluster.read(access.projectId())) {
+      switch (command.name()) {
+        case "ls-refs" ->
+            newAdvertiser(access, project, transfer.meter(output)).writeV2Refs(command);
+        case "fetch" -> fetch(access, project, command, transfer, transfer.meter(output));
+        default -> throw PacketLines.createProtocolError("unknown command " + command.name());
+      }
+    }
+  }
+
+  private void fetch(
+      ProjectAccess access,
+      ProjectHandle project,
+      FetchCommand command,
+      Transfer transfer,
+      OutputStream output)
+      throws IOException {
+    byte[] request = resolveRelativeDepth(project, command).encode();
+    ResponseCache.Producer producer =
+        response -> {
+          try (Repository repository = openRepository(access, project);
+              PackSender sender =
+                  new PackSender(repository, ProtocolVersion.V2, /* stateless= */ true, transfer)) {
+            sender.send(new ByteArrayInputStream(request), response);
+          }
+        };
+    // These responses depend on the present refs and objects; any other only on the annotated tags.
+    if (!command.listValues("deepen-not").isEmpty()
+        || command.arguments().contains("wait-for-done")) {
+      producer.writeTo(output);
+    } else {
+      HashCode key =
+          Hashing.sha256()
+              .newHasher()
+              .putLong(access.projectId())
+              .putLong(listings.get(project).computeTagDigest())
+              .putBytes(request)
+              .hash();
+      responses.write(key, output, producer);
+    }
+  }
+
+  private static FetchCommand resolveRelativeDepth(ProjectHandle project, FetchCommand command)
+      throws IOException {
+    if (!command.arguments().contains(RelativeDepth.ARGUMENT)) {
+      return command;
+    }
+    try (ObjectReader reader = project.objects().newReader()) {
+      return RelativeDepth.toAbsolute(command, reader);
+    }
+  }
+
+  private FetchAdvertiser newAdvertiser(
+      ProjectAccess access, ProjectHandle project, OutputStream output) throws IOException {
+    return new FetchAdvertiser(
+        project.view(), listings.get(project), access.project().getDefaultBranch(), output);
+  }
+
+  private static Repository openRepository(ProjectAccess access, ProjectHandle project) {
+    return new LegateRepository(
+        project.objects(), project.view(), access.project().getDefaultBranch());
+  }
+}

@@ -1,0 +1,38 @@
+package dev.legate.server.git;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.http.Routes;
+import dev.legate.server.review.ReviewUploads;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** Wires pushes and fetches, which share their admission control and their ref listings. */
+public final class GitModule {
+  private final PushService pushes;
+  private final FetchService fetches;
+
+  public GitModule(
+      GitConfig config,
+      SiteCluster cluster,
+      Federation federation,
+      ReviewUploads uploads,
+      MeterRegistry meters) {
+    AdmissionControl admission = new AdmissionControl(config, meters);
+    RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
+    ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
+    pushes = new PushService(cluster, federation, uploads, listings, admission, meters);
+    fetches = new FetchService(cluster, federation, listings, responses, admission);
+  }
+
+  public PushService pushes() {
+    return pushes;
+  }
+
+  public FetchService fetches() {
+    return fetches;
+  }
+
+  public void registerRoutes(Routes routes) {
+    new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.legate.server.git;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.io.OutputStream;
+import org.eclipse.jgit.transport.PacketLineOut;
+
+/** Conventions of Git's packet lines that pushes and fetches share. */
+final class PacketLines {
+  static final String AGENT = "agent=legate";
+  static final String OBJECT_FORMAT = "object-format=sha1";
+
+  /** Three UTF-8 bytes for each character still fit a packet. */
+  private static final int MAX_MESSAGE_LENGTH = 8000;
+
+  private PacketLines() {}
+
+  /** Returns a writer that leaves flushing to its caller, so that a response is one TCP write. */
+  static PacketLineOut newWriter(OutputStream output) {
+    PacketLineOut writer = new PacketLineOut(output, /* enableLogging= */ false);
+    writer.setFlushOnEnd(false);
+    return writer;
+  }
+
+  /** Makes {@code text} one line that cannot control the user's terminal. */
+  static String sanitize(String text) {
+    return CharMatcher.javaIsoControl()
+        .replaceFrom(Ascii.truncate(text, MAX_MESSAGE_LENGTH, "..."), ' ');
+  }
+
+  /** Refuses a client whose repository does not use SHA-1. */
+  static void checkObjectFormat(String capability) {
+    if (capability.startsWith("object-format=") && !capability.equals(OBJECT_FORMAT)) {
+      throw createProtocolError(
+          "%s is not supported; Legate stores SHA-1 repositories only".formatted(capability));
+    }
+  }
+
+  static RefusedException createProtocolError(String message) {
+    return new RefusedException(Code.INVALID, sanitize(message));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.legate.server.git;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Lists;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Turns the checked updates of one push into commands. A command is all-or-nothing and has one
+ * owner, so a non-atomic push is split by owner and repeated without the refs that were refused.
+ */
+final class PushOperation {
+  /** Keeps a command far below the size limit of a log entry, even with the longest ref names. */
+  private static final int MAX_UPDATES_PER_COMMAND = 1000;
+
+  /** Bounds the repeats of one command while leases keep moving. */
+  private static final int MAX_ATTEMPTS = 8;
+
+  /** Receives the final outcome of every update. */
+  interface Listener {
+    void onAccepted(List<RefUpdate> updates, CommandResult result);
+
+    void onRefused(RefUpdate update, Refusal refusal);
+
+    void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception);
+  }
+
+  private final Function<Command, CommandResult> executor;
+  private final ProjectHandle project;
+  private final boolean atomic;
+  private final Listener listener;
+  private Command template;
+  private int commandCount;
+
+  /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
+  PushOperation(
+      Function<Command, CommandResult> executor,
+      ProjectHandle project,
+      Command template,
+      boolean atomic,
+      Listener listener) {
+    this.executor = executor;
+    this.project = project;
+    this.template = template;
+    this.atomic = atomic;
+    this.listener = listener;
+  }
+
+  void submitAll(List<RefUpdate> updates) throws IOException {
+    for (List<RefUpdate> group :
+        Lists.partition(updates, atomic ? updates.size() : MAX_UPDATES_PER_COMMAND)) {
+      submit(group, 1);
+    }
+  }
+
+  private void submit(List<RefUpdate> updates, int attempt) throws IOException {
+    Command command =
+        template.toBuilder()
+            .setRequestId(template.getRequestId() + "." + commandCount++)
+            .setPush(Push.newBuilder().addAllUpdates(updates))
+            .build();
+    CommandResult result;
+    try {
+      result = RefusedException.requireAccepted(executor.apply(command));
+    } catch (OutcomeUnknownException e) {
+      listener.onOutcomeUnknown(updates, e);
+      return;
+    } catch (RefusedException e) {
+      handleRefusal(updates, e.getRefusal(), attempt);
+      return;
+    }
+    listener.onAccepted(updates, result);
+  }
+
+  private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int attempt)
+      throws IOException {
+    boolean mayRepeat = attempt < MAX_ATTEMPTS;
+    if (mayRepeat && refusal.getCode() == Refusal.Code.PRUNE_EPOCH_CHANGED && revalidateObjects()) {
+      submit(updates, attempt + 1);
+      return;
+    }
+    Map<String, Refusal> causesByName =
+        refusal.getCausesList().stream()
+            .collect(toMap(Refusal::getSubject, cause -> cause, (first, _) -> first));
+    boolean maySplit = mayRepeat && !atomic;
+    switch (refusal.getCode()) {
+      case MIXED_OWNERS -> {
+        if (maySplit) {
+          submitByOwner(updates, causesByName, attempt + 1);
+        } else {
+          refuseAll(updates, refusal);
+        }
+      }
+      // Here the causes only name the owner, while the refusal says why it is unreachable.
+      case SITE_DISCONNECTED -> refuseAll(updates, refusal);
+      default -> {
+        List<RefUpdate> remaining =
+            updates.stream().filter(update -> !causesByName.containsKey(update.getName())).toList();
+        for (RefUpdate update : updates) {
+          Refusal cause = causesByName.get(update.getName());
+          if (cause != null) {
+            listener.onRefused(update, cause);
+          }
+        }
+        if (maySplit && !remaining.isEmpty() && remaining.size() < updates.size()) {
+          submit(remaining, attempt + 1);
+        } else {
+          refuseAll(remaining, refusal);
+        }
+      }
+    }
+  }
+
+  private void submitByOwner(
+      List<RefUpdate> updates, Map<String, Refusal> causesByName, int attempt) throws IOException {
+    Map<String, List<RefUpdate>> updatesByOwner =
+        updates.stream()
+            .collect(
+                groupingBy(
+                    update ->
+                        causesByName
+                            .getOrDefault(update.getName(), Refusal.getDefaultInstance())
+                            .getOwner(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    for (List<RefUpdate> group : updatesByOwner.values()) {
+      submit(group, attempt);
+    }
+  }
+
+  private void refuseAll(List<RefUpdate> updates, Refusal refusal) {
+    updates.forEach(update -> listener.onRefused(update, refusal));
+  }
+
+  private boolean revalidateObjects() throws IOException {
+    Optional<ObjectPayload> payload = project.objects().revalidate(template.getObjects());
+    payload.ifPresent(current -> template = template.toBuilder().setObjects(current).build());
+    return payload.isPresent();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.legate.server.git;
+
+import static dev.legate.server.git.PacketLines.sanitize;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.legate.server.git.PushRequest.RefCommand;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.eclipse.jgit.transport.PacketLineOut;
+import org.eclipse.jgit.transport.SideBandOutputStream;
+
+/** The response to a push: a status for each ref, and the lines that Git prints as "remote:". */
+final class PushReport {
+  private final PushRequest request;
+  private final Map<String, String> rejectionsByName = new HashMap<>();
+  private final Set<List<String>> paragraphs = new LinkedHashSet<>();
+
+  PushReport(PushRequest request) {
+    this.request = request;
+    // A ref is reported as written only after an explicit acceptance.
+    request
+        .commands()
+        .forEach(command -> reject(command.name(), "another ref of this atomic push was refused"));
+  }
+
+  void accept(String refName) {
+    rejectionsByName.remove(refName);
+  }
+
+  void reject(String refName, String reason) {
+    rejectionsByName.put(refName, reason);
+  }
+
+  void rejectAll(String reason) {
+    rejectionsByName.replaceAll((_, _) -> reason);
+  }
+
+  /** Adds lines for the user, unless the report already has them. */
+  void addParagraph(List<String> lines) {
+    if (!lines.isEmpty()) {
+      paragraphs.add(lines);
+    }
+  }
+
+  boolean isFullyAccepted() {
+    return rejectionsByName.isEmpty();
+  }
+
+  void writeTo(OutputStream output) throws IOException {
+    if (!request.capabilities().contains("side-band-64k")) {
+      writeStatuses(output);
+      return;
+    }
+    // SideBandOutputStream flushes its target, which would split the response.
+    OutputStream target = new NonFlushingOutputStream(output);
+    OutputStream messages = openBand(SideBandOutputStream.CH_PROGRESS, target);
+    for (List<String> paragraph : paragraphs) {
+      for (String line : paragraph) {
+        messages.write((sanitize(line) + "\n").getBytes(UTF_8));
+      }
+    }
+    messages.flush();
+    OutputStream data = openBand(SideBandOutputStream.CH_DATA, target);
+    writeStatuses(data);
+    data.flush();
+    PacketLines.newWriter(output).end();
+  }
+
+  private void writeStatuses(OutputStream output) throws IOException {
+    if (!request.capabilities().contains("report-status")) {
+      return;
+    }
+    PacketLineOut packets = PacketLines.newWriter(output);
+    packets.writeString("unpack ok\n");
+    for (RefCommand command : request.commands()) {
+      String name = sanitize(command.name());
+      String reason = rejectionsByName.get(command.name());
+      packets.writeString(
+          reason == null ? "ok " + name + "\n" : "ng " + name + " " + sanitize(reason) + "\n");
+    }
+    packets.end();
+  }
+
+  private static OutputStream openBand(int channel, OutputStream output) {
+    return new SideBandOutputStream(channel, SideBandOutputStream.SMALL_BUF, output);
+  }
+}

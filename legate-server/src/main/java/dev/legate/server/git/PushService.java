@@ -1,0 +1,229 @@
+package dev.legate.server.git;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.PushRequest.RefCommand;
+import dev.legate.server.review.ReviewUploads;
+import dev.legate.storage.Quarantine;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Serves {@code git-receive-pack} on any transport, on a node that holds the project. */
+public final class PushService {
+  private static final String CAPABILITIES =
+      "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options "
+          + PacketLines.OBJECT_FORMAT
+          + " "
+          + PacketLines.AGENT;
+
+  /** Git reads the response only after it has sent its whole pack, even a refused one. */
+  private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final ReviewUploads uploads;
+  private final RefListingCache listings;
+  private final AdmissionControl admission;
+  private final PushMessages messages;
+  private final Timer acceptedPushes;
+  private final Timer rejectedPushes;
+
+  PushService(
+      SiteCluster cluster,
+      Federation federation,
+      ReviewUploads uploads,
+      RefListingCache listings,
+      AdmissionControl admission,
+      MeterRegistry meters) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.uploads = uploads;
+    this.listings = listings;
+    this.admission = admission;
+    messages = new PushMessages(federation);
+    acceptedPushes = createTimer(meters, "accepted");
+    rejectedPushes = createTimer(meters, "rejected");
+  }
+
+  /** Writes the refs that a client can push to, which excludes review refs. Does not flush. */
+  public void advertise(ProjectAccess access, OutputStream output) throws IOException {
+    access.require(Permission.WRITE);
+    RefListing listing;
+    try (ProjectHandle project = cluster.read(access.projectId())) {
+      listing = listings.get(project);
+    }
+    listing.writePushAdvertisement(CAPABILITIES, output);
+  }
+
+  /**
+   * Reads a push and writes its report. Does not flush.
+   *
+   * @param baseUrl the site's URL, for links to reviews
+   * @throws RefusedException if the request is too malformed for a report
+   */
+  public void receive(
+      ProjectAccess access,
+      String requestId,
+      String baseUrl,
+      InputStream input,
+      OutputStream output)
+      throws IOException {
+    access.require(Permission.WRITE);
+    Timer.Sample sample = Timer.start();
+    PushRequest request = PushRequest.read(input);
+    if (request.commands().isEmpty()) {
+      return;
+    }
+    PushReport report = new PushReport(request);
+    try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login());
+        ProjectHandle project = cluster.read(access.projectId())) {
+      new Receiver(access, requestId, baseUrl, request, project, report).receive(transfer, input);
+    } catch (RefusedException e) {
+      report.rejectAll(e.getRefusal().getMessage());
+      if (!request.listTips().isEmpty()) {
+        discardRest(input);
+      }
+    }
+    sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
+    federation.noteUserActivity(access.projectId(), access.principal().login());
+    report.writeTo(output);
+  }
+
+  private static void discardRest(InputStream input) throws IOException {
+    long deadlineNanos = System.nanoTime() + DISCARD_TIMEOUT.toNanos();
+    byte[] buffer = new byte[16 << 10];
+    while (System.nanoTime() - deadlineNanos < 0 && input.read(buffer) >= 0) {}
+  }
+
+  private static Timer createTimer(MeterRegistry meters, String outcome) {
+    return Timer.builder("legate.git.pushes")
+        .tag("outcome", outcome)
+        .serviceLevelObjectives(
+            Duration.ofMillis(10),
+            Duration.ofMillis(30),
+            Duration.ofMillis(100),
+            Duration.ofMillis(300),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(10))
+        .register(meters);
+  }
+
+  /** Checks and submits one push, and enters each outcome in its report. */
+  private final class Receiver implements PushOperation.Listener {
+    private final ProjectAccess access;
+    private final String requestId;
+    private final String baseUrl;
+    private final PushRequest request;
+    private final ProjectHandle project;
+    private final PushReport report;
+
+    Receiver(
+        ProjectAccess access,
+        String requestId,
+        String baseUrl,
+        PushRequest request,
+        ProjectHandle project,
+        PushReport report) {
+      this.access = access;
+      this.requestId = requestId;
+      this.baseUrl = baseUrl;
+      this.request = request;
+      this.project = project;
+      this.report = report;
+    }
+
+    void receive(AdmissionControl.Transfer transfer, InputStream pack) throws IOException {
+      List<ObjectId> tips = request.listTips();
+      try (Quarantine quarantine =
+          tips.isEmpty() ? null : project.objects().ingest(transfer.meter(pack), tips)) {
+        List<RefUpdate> updates;
+        try (ObjectReader reader =
+            quarantine == null ? project.objects().newReader() : quarantine.newReader()) {
+          updates = checkCommands(reader);
+        }
+        if (updates.isEmpty()
+            || (request.isAtomic() && updates.size() < request.commands().size())) {
+          return;
+        }
+        Command.Builder template = access.newCommand(requestId);
+        if (quarantine != null) {
+          template.setObjects(quarantine.payload());
+        }
+        transfer.releaseProcessor();
+        new PushOperation(federation::execute, project, template.build(), request.isAtomic(), this)
+            .submitAll(updates);
+      }
+    }
+
+    private List<RefUpdate> checkCommands(ObjectReader reader) throws IOException {
+      List<RefUpdate> updates = new ArrayList<>();
+      try (RevWalk walk = new RevWalk(reader)) {
+        walk.setRetainBody(false);
+        for (RefCommand command : request.commands()) {
+          try {
+            RefUpdate.Builder update = UpdateChecker.check(walk, command);
+            if (!command.isDeletion()) {
+              uploads
+                  .prepareUpload(
+                      access,
+                      project.view(),
+                      reader,
+                      command.name(),
+                      command.newId(),
+                      request.options())
+                  .ifPresent(update::setReviewUpload);
+            }
+            updates.add(update.build());
+          } catch (RefusedException e) {
+            report.reject(command.name(), e.getRefusal().getMessage());
+          }
+        }
+      }
+      return updates;
+    }
+
+    @Override
+    public void onAccepted(List<RefUpdate> updates, CommandResult result) {
+      updates.forEach(update -> report.accept(update.getName()));
+      report.addParagraph(messages.describeAcceptance(result));
+      if (result.getReviewsCount() > 0) {
+        report.addParagraph(
+            ReviewUploads.describeResults(
+                result.getReviewsList(), baseUrl + "/" + access.fullName()));
+      }
+    }
+
+    @Override
+    public void onRefused(RefUpdate update, Refusal refusal) {
+      report.reject(update.getName(), refusal.getMessage());
+      report.addParagraph(messages.suggestAlternative(project.view(), update, refusal));
+    }
+
+    @Override
+    public void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception) {
+      updates.forEach(update -> report.reject(update.getName(), "outcome unknown"));
+      report.addParagraph(
+          List.of(
+              "The push may or may not take effect: " + exception.getMessage(),
+              "It is safe to run the same command again."));
+    }
+  }
+}

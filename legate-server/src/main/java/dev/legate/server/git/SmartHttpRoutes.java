@@ -1,0 +1,118 @@
+package dev.legate.server.git;
+
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.eclipse.jgit.transport.PacketLineOut;
+
+/** Git's smart HTTP transport, as gitprotocol-http(5) defines it. */
+final class SmartHttpRoutes {
+  private static final String UPLOAD_PACK = "git-upload-pack";
+  private static final String RECEIVE_PACK = "git-receive-pack";
+
+  private final PushService pushes;
+  private final FetchService fetches;
+
+  SmartHttpRoutes(PushService pushes, FetchService fetches) {
+    this.pushes = pushes;
+    this.fetches = fetches;
+  }
+
+  void register(Routes routes) {
+    for (String prefix : List.of("/{owner}/{repo}.git/", "/{owner}/{repo}/")) {
+      routes.get(prefix + "info/refs", AccessRule.project(Permission.READ), this::advertise);
+      routes.post(prefix + UPLOAD_PACK, AccessRule.project(Permission.READ), this::fetch);
+      routes.post(prefix + RECEIVE_PACK, AccessRule.project(Permission.WRITE), this::push);
+    }
+  }
+
+  private void advertise(RequestContext request) throws IOException {
+    String service = request.queryParam("service").orElse("");
+    if (!service.equals(UPLOAD_PACK) && !service.equals(RECEIVE_PACK)) {
+      throw HttpError.forbidden(
+          "service must be git-upload-pack or git-receive-pack; the dumb protocol is not supported");
+    }
+    ProtocolVersion version =
+        service.equals(UPLOAD_PACK) ? getVersion(request) : ProtocolVersion.V0;
+    OutputStream output = openResponse(request, service + "-advertisement");
+    if (version == ProtocolVersion.V0) {
+      PacketLineOut packets = PacketLines.newWriter(output);
+      packets.writeString("# service=" + service + "\n");
+      packets.end();
+    }
+    if (service.equals(UPLOAD_PACK)) {
+      fetches.advertise(request.access(), version, /* stateless= */ true, output);
+    } else {
+      pushes.advertise(request.access(), output);
+    }
+  }
+
+  private void fetch(RequestContext request) throws IOException {
+    try (InputStream input = openRequest(request, UPLOAD_PACK)) {
+      fetches.serve(
+          request.access(),
+          getVersion(request),
+          /* stateless= */ true,
+          input,
+          openResponse(request, UPLOAD_PACK + "-result"));
+    }
+  }
+
+  private void push(RequestContext request) throws IOException {
+    try (InputStream input = openRequest(request, RECEIVE_PACK)) {
+      pushes.receive(
+          request.access(),
+          request.traceId(),
+          request.baseUrl(),
+          input,
+          openResponse(request, RECEIVE_PACK + "-result"));
+      // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
+      var _ = input.read();
+    }
+  }
+
+  private static ProtocolVersion getVersion(RequestContext request) {
+    return ProtocolVersion.parse(request.http().header("Git-Protocol"));
+  }
+
+  private static InputStream openRequest(RequestContext request, String service)
+      throws IOException {
+    // A browser resends Basic credentials, but another site's form cannot set this content type.
+    String expectedType = "application/x-" + service + "-request";
+    if (!expectedType.equals(request.http().header("Content-Type"))) {
+      throw new HttpError(415, "unsupported_media_type", "Content-Type must be " + expectedType);
+    }
+    InputStream body = request.http().bodyInputStream();
+    String encoding = request.http().header("Content-Encoding");
+    if (encoding == null) {
+      return body;
+    }
+    if (!encoding.equals("gzip") && !encoding.equals("x-gzip")) {
+      throw new HttpError(415, "unsupported_media_type", "Content-Encoding must be gzip or absent");
+    }
+    try {
+      return new GZIPInputStream(body, 8192);
+    } catch (ZipException | EOFException e) {
+      throw HttpError.badRequest("Content-Encoding is gzip, but the body is not");
+    }
+  }
+
+  /** Returns Jetty's own stream; Javalin's would compress packs a second time. */
+  private static OutputStream openResponse(RequestContext request, String subtype)
+      throws IOException {
+    HttpServletResponse response = request.http().res();
+    response.setContentType("application/x-" + subtype);
+    response.setHeader("Cache-Control", "no-store");
+    return response.getOutputStream();
+  }
+}

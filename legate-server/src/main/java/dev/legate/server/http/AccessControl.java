@@ -1,0 +1,89 @@
+package dev.legate.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.legate.server.auth.Authenticator;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.SessionService;
+import java.security.MessageDigest;
+
+/** Establishes the caller of a request and enforces its route's {@link AccessRule}. */
+public final class AccessControl {
+  public static final String SESSION_COOKIE = "legate_session";
+  public static final String CSRF_FIELD = "_csrf";
+  public static final String CSRF_HEADER = "X-CSRF-Token";
+
+  private final Authenticator authenticator;
+  private final Authorizer authorizer;
+  private final SessionService sessions;
+
+  public AccessControl(
+      Authenticator authenticator, Authorizer authorizer, SessionService sessions) {
+    this.authenticator = authenticator;
+    this.authorizer = authorizer;
+    this.sessions = sessions;
+  }
+
+  void authorize(Route route, RequestContext request) {
+    if (route.client() == Route.Client.BROWSER) {
+      authenticateCookie(request);
+    } else if (!route.rule().equals(AccessRule.PUBLIC)) {
+      authenticateHeader(request);
+    }
+    switch (route.rule().kind()) {
+      case PUBLIC -> {}
+      case AUTHENTICATED -> request.principal();
+      case SITE_ADMIN -> request.principal().requireSiteAdmin();
+      case PROJECT, PROJECT_METADATA ->
+          request.setAccess(
+              authorizer.authorize(
+                  request.principal(),
+                  request.pathParam("owner"),
+                  request.pathParam("repo"),
+                  route.rule().permission()));
+    }
+  }
+
+  /** Refuses a write that another web site made the user's browser send. */
+  void checkForgery(Route route, RequestContext request) {
+    if (route.client() != Route.Client.BROWSER || !route.isWrite()) {
+      return;
+    }
+    // The sign-in form has no session to derive a token from, so it relies on this header alone.
+    String fetchSite = request.http().header("Sec-Fetch-Site");
+    if ("cross-site".equals(fetchSite) || "same-site".equals(fetchSite)) {
+      throw HttpError.forbidden("The form was submitted from another web site");
+    }
+    if (route.rule().equals(AccessRule.PUBLIC)) {
+      return;
+    }
+    String header = request.http().header(CSRF_HEADER);
+    String token = header != null ? header : request.http().formParam(CSRF_FIELD);
+    if (token == null
+        || !MessageDigest.isEqual(token.getBytes(UTF_8), request.csrfToken().getBytes(UTF_8))) {
+      throw HttpError.forbidden("The form's CSRF token is missing or stale; reload the page");
+    }
+  }
+
+  private void authenticateHeader(RequestContext request) {
+    String header = request.http().header("Authorization");
+    if (header != null) {
+      request.setPrincipal(
+          authenticator
+              .authenticateHeader(header, request.clientAddress())
+              .orElseThrow(() -> HttpError.unauthorized("Bad credentials")));
+    }
+  }
+
+  private void authenticateCookie(RequestContext request) {
+    String cookie = request.http().cookie(SESSION_COOKIE);
+    if (cookie != null) {
+      sessions
+          .authenticate(cookie)
+          .ifPresent(principal -> {
+            request.setPrincipal(principal);
+            request.setCsrfToken(sessions.getCsrfToken(cookie));
+          });
+    }
+  }
+}

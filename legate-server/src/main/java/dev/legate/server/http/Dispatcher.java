@@ -1,0 +1,155 @@
+package dev.legate.server.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.io.EofException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** Takes every request through admission, the handler, error mapping, the log and the metrics. */
+final class Dispatcher {
+  private static final Logger logger = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** The status that nginx made customary for a request whose client went away. */
+  private static final int CLIENT_CLOSED_REQUEST = 499;
+
+  private record TimerKey(String method, String path, int status) {}
+
+  private final HttpConfig config;
+  private final AccessControl accessControl;
+  private final NodeProxy proxy;
+  private final ProxyReceiver receiver;
+  private final MeterRegistry meters;
+  private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
+
+  Dispatcher(
+      HttpConfig config,
+      AccessControl accessControl,
+      NodeProxy proxy,
+      ProxyReceiver receiver,
+      MeterRegistry meters) {
+    this.config = config;
+    this.accessControl = accessControl;
+    this.proxy = proxy;
+    this.receiver = receiver;
+    this.meters = meters;
+  }
+
+  void dispatch(Route route, Context http) throws IOException {
+    long startNanos = System.nanoTime();
+    RequestOrigin origin =
+        receiver.findOrigin(http.req()).orElseGet(() -> RequestOrigin.of(http.req(), config));
+    RequestContext request = new RequestContext(http, origin);
+    http.header("X-Request-Id", origin.traceId()).header("X-Content-Type-Options", "nosniff");
+    MDC.put("request", origin.traceId());
+    try {
+      serve(route, request, origin);
+    } catch (IOException | RuntimeException e) {
+      respondWithError(route, request, toHttpError(route, e));
+    } finally {
+      recordCompletion(route, request, System.nanoTime() - startNanos);
+      MDC.remove("request");
+    }
+  }
+
+  private void serve(Route route, RequestContext request, RequestOrigin origin) throws IOException {
+    accessControl.authorize(route, request);
+    if (route.rule().kind() == AccessRule.Kind.PROJECT
+        && !origin.proxied()
+        && proxy.forwardUnlessLocal(request, route.isWrite())) {
+      return;
+    }
+    // This may read the body, so it runs only on the node that handles the request.
+    accessControl.checkForgery(route, request);
+    route.handler().handle(request);
+  }
+
+  private static void respondWithError(Route route, RequestContext request, HttpError error)
+      throws IOException {
+    Context http = request.http();
+    if (http.res().isCommitted()) {
+      // Jetty aborts the connection, so that the client cannot take a partial body for the whole.
+      http.res().sendError(-1);
+      return;
+    }
+    http.res().resetBuffer();
+    http.res().setContentLengthLong(-1);
+    http.status(error.status());
+    if (error.status() == 401 && route.client() == Route.Client.GIT) {
+      http.header("WWW-Authenticate", "Basic realm=\"Legate\"");
+    } else if (error.status() == 429) {
+      http.header("Retry-After", "1");
+    }
+    route.errorRenderer().render(request, error);
+  }
+
+  private static HttpError toHttpError(Route route, Exception exception) {
+    return switch (exception) {
+      case HttpError error -> error;
+      case RefusedException refused -> HttpError.of(refused.getRefusal());
+      case OutcomeUnknownException unknown ->
+          new HttpError(504, "outcome_unknown", String.valueOf(unknown.getMessage()));
+      case HttpResponseException rejected ->
+          new HttpError(rejected.getStatus(), "bad_request", String.valueOf(rejected.getMessage()));
+      default -> {
+        if (isClientFailure(exception)) {
+          yield new HttpError(
+              CLIENT_CLOSED_REQUEST, "client_closed", "The client disconnected or stalled");
+        }
+        logger.error("{} {} failed", route.method().name(), route.path(), exception);
+        yield new HttpError(
+            500,
+            "internal_error",
+            "Internal error; the server log has the cause under request " + MDC.get("request"));
+      }
+    };
+  }
+
+  private static boolean isClientFailure(Exception exception) {
+    return Throwables.getCausalChain(exception).stream()
+        .anyMatch(cause ->
+            cause instanceof EofException
+                || (cause instanceof IOException && cause.getCause() instanceof TimeoutException));
+  }
+
+  private void recordCompletion(Route route, RequestContext request, long elapsedNanos) {
+    int status = request.http().statusCode();
+    timers
+        .computeIfAbsent(
+            new TimerKey(route.method().name(), route.path(), status), this::createTimer)
+        .record(elapsedNanos, NANOSECONDS);
+    boolean isChallenge = status == 401 && request.http().header("Authorization") == null;
+    if (isChallenge || (route.rule().equals(AccessRule.PUBLIC) && !route.isWrite())) {
+      return;
+    }
+    // The query string is left out because sign-in links carry a secret in it.
+    logger
+        .atInfo()
+        .addKeyValue("method", route.method().name())
+        .addKeyValue("path", request.http().path())
+        .addKeyValue("status", status)
+        .addKeyValue("duration_ms", Duration.ofNanos(elapsedNanos).toMillis())
+        .addKeyValue("user", request.findPrincipal().map(principal -> principal.login()).orElse(""))
+        .addKeyValue("client", request.clientAddress())
+        .log("request");
+  }
+
+  private Timer createTimer(TimerKey key) {
+    return Timer.builder("legate.http.requests")
+        .tags("method", key.method(), "route", key.path(), "status", Integer.toString(key.status()))
+        .register(meters);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.legate.server.http;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.tls.TlsFiles;
+import io.javalin.Javalin;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.HandlerType;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a route table over HTTP or HTTPS, with a virtual thread for each request. */
+public final class HttpServer implements AutoCloseable {
+  /** The limit for bodies that are read whole: JSON and forms. Packs and LFS files are streamed. */
+  private static final long MAX_BUFFERED_BODY_BYTES = 16 << 20;
+
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int ACCEPT_QUEUE_SIZE = 1024;
+  private static final List<HandlerType> METHODS =
+      List.of(
+          HandlerType.GET,
+          HandlerType.POST,
+          HandlerType.PUT,
+          HandlerType.PATCH,
+          HandlerType.DELETE);
+
+  private final HttpConfig config;
+  private final ProxyReceiver receiver;
+  private final Javalin javalin;
+  private final @Nullable SSLContext sslContext;
+  private volatile boolean draining;
+
+  public HttpServer(
+      HttpConfig config,
+      Routes routes,
+      AccessControl accessControl,
+      SiteCluster cluster,
+      MeterRegistry meters)
+      throws IOException {
+    this.config = config;
+    receiver = new ProxyReceiver(cluster, config.idleTimeout());
+    cluster.rpcServer().registerStream(NodeProxy.METHOD, (_, stream) -> receiver.receive(stream));
+    HttpConfig.Tls tls = config.tls();
+    sslContext =
+        tls == null
+            ? null
+            : new TlsFiles(tls.certificate(), tls.certificate(), tls.privateKey())
+                .createSslContext();
+    Dispatcher dispatcher =
+        new Dispatcher(
+            config, accessControl, new NodeProxy(cluster, config.idleTimeout()), receiver, meters);
+    javalin =
+        Javalin.create(javalinConfig -> {
+          configureServer(javalinConfig);
+          registerRoutes(javalinConfig, routes, dispatcher);
+        });
+  }
+
+  public void start() {
+    javalin.start();
+    receiver.startAccepting(
+        ((ServerConnector) javalin.jettyServer().server().getConnectors()[1]).getLocalPort());
+  }
+
+  /** Keeps serving, but ends each connection after its response, so that clients move elsewhere. */
+  public void startDraining() {
+    draining = true;
+    receiver.stopAccepting();
+  }
+
+  /** Stops accepting connections and waits up to {@code stopTimeout} for requests in progress. */
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+
+  private void configureServer(JavalinConfig javalinConfig) {
+    javalinConfig.startup.showJavalinBanner = false;
+    javalinConfig.startup.showOldJavalinVersionWarning = false;
+    javalinConfig.startup.startupWatcherEnabled = false;
+    javalinConfig.concurrency.useVirtualThreads = true;
+    javalinConfig.http.maxRequestSize = MAX_BUFFERED_BODY_BYTES;
+    javalinConfig.jetty.modifyServer(
+        server -> server.setStopTimeout(config.stopTimeout().toMillis()));
+    javalinConfig.jetty.modifyHttpConfiguration(http -> {
+      http.setRequestHeaderSize(MAX_HEADER_BYTES);
+      // Git opens a connection for each command, which would fill a new cache every time.
+      http.setHeaderCacheSize(0);
+    });
+    javalinConfig.jetty.addConnector(this::createPublicConnector);
+    javalinConfig.jetty.addConnector(this::createLoopbackConnector);
+  }
+
+  private void registerRoutes(JavalinConfig javalinConfig, Routes routes, Dispatcher dispatcher) {
+    for (Route route : routes.listRoutes()) {
+      registerRoute(javalinConfig, route, dispatcher);
+    }
+    RouteHandler notFound =
+        _ -> {
+          throw HttpError.notFound("Not Found");
+        };
+    for (HandlerType method : METHODS) {
+      registerRoute(
+          javalinConfig,
+          new Route(
+              method, "*", AccessRule.PUBLIC, Route.Client.API, Routes::renderJsonError, notFound),
+          dispatcher);
+    }
+  }
+
+  private void registerRoute(JavalinConfig javalinConfig, Route route, Dispatcher dispatcher) {
+    // Javalin would otherwise answer HEAD with 200 without running any handler.
+    for (HandlerType method :
+        route.isWrite() ? List.of(route.method()) : List.of(HandlerType.GET, HandlerType.HEAD)) {
+      javalinConfig.routes.addHttpHandler(
+          method,
+          route.path(),
+          http -> {
+            if (draining) {
+              http.header("Connection", "close");
+            }
+            dispatcher.dispatch(route, http);
+          });
+    }
+  }
+
+  private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
+    if (sslContext == null) {
+      return bind(
+          new ServerConnector(server, new HttpConnectionFactory(http)),
+          config.host(),
+          config.port());
+    }
+    SslContextFactory.Server ssl = new SslContextFactory.Server();
+    ssl.setSslContext(sslContext);
+    HttpConfiguration https = new HttpConfiguration(http);
+    // Health checks address a node directly, under a name that the site's certificate lacks.
+    https.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    return bind(
+        new ServerConnector(server, ssl, new HttpConnectionFactory(https)),
+        config.host(),
+        config.port());
+  }
+
+  /** Receives the requests that other nodes have passed to this one. */
+  private ServerConnector createLoopbackConnector(Server server, HttpConfiguration http) {
+    return bind(
+        new ServerConnector(server, 0, 1, new HttpConnectionFactory(http)),
+        ProxyReceiver.LOOPBACK_HOST,
+        0);
+  }
+
+  private ServerConnector bind(ServerConnector connector, String host, int port) {
+    connector.setHost(host);
+    connector.setPort(port);
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    connector.setIdleTimeout(config.idleTimeout().toMillis());
+    return connector;
+  }
+}

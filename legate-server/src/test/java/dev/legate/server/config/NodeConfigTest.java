@@ -1,0 +1,80 @@
+package dev.legate.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.legate.federation.FederationConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+  private static final String MINIMAL =
+      """
+      site: frankfurt
+      node: frankfurt-1
+      nodes:
+        - {name: frankfurt-1, host: 127.0.0.1, rpcPort: 7001, raftPort: 7002}
+      dataDirectory: data
+      certificateDirectory: certificates
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void fillsNestedDefaultsAndResolvesPathsAgainstTheFile() throws IOException {
+    NodeConfig config =
+        load(MINIMAL + "federation: {outboxLimitBytes: 2GiB, leases: {idleTime: 5m}}");
+
+    assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(config.federation().outboxLimitBytes()).isEqualTo(2L << 30);
+    assertThat(config.federation().leases().idleTime()).isEqualTo(Duration.ofMinutes(5));
+    assertThat(config.federation().leases().minimumTenure())
+        .isEqualTo(FederationConfig.defaults().leases().minimumTenure());
+  }
+
+  @Test
+  void ignoresAByteOrderMarkAndCarriageReturns() throws IOException {
+    assertThat(load("\uFEFF" + MINIMAL.replace("\n", "\r\n\r\n"))).isEqualTo(load(MINIMAL));
+  }
+
+  @Test
+  void namesAMissingKey() {
+    assertThatThrownBy(() -> load(MINIMAL.replace(", rpcPort: 7001", "")))
+        .hasMessageEndingWith("nodes[0].rpcPort: a value is required");
+    assertThatThrownBy(() -> load("")).hasMessageEndingWith("site: a value is required");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          http: {prot: 80}                | http.prot: unknown key; expected one of host, port
+          http: {port: eighty}            | http.port: expected an integer
+          http: {port: 70000}             | http: port must be between
+          http: {idleTimeout: 5}          | http.idleTimeout: expected an integer followed by ms
+          http: {behindTlsProxy: perhaps} | http.behindTlsProxy: expected one of true, false
+          http: {host: 0.0.0.0}           | http: host 0.0.0.0 is not a loopback address
+          http: {tls: {certificate: a}}   | http.tls.privateKey: a value is required
+          http: 80                        | http: expected keys and values
+          git: {cacheBytes: 1MB}          | git.cacheBytes: expected an integer, optionally
+          site: bangalore                 | Duplicate field 'site'
+          http: {port: 80                 | invalid YAML
+          """)
+  void namesTheKeyOfAnInvalidValue(String line, String expectedMessage) {
+    assertThatThrownBy(() -> load(MINIMAL + line))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("node.yaml")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private NodeConfig load(String content) throws IOException {
+    return NodeConfig.load(Files.writeString(directory.resolve("node.yaml"), content));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.legate.server.git;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.hash.HashCode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.junit.jupiter.api.Test;
+
+class ResponseCacheTest {
+  private static final HashCode KEY = HashCode.fromInt(1);
+
+  private final ResponseCache cache = new ResponseCache(4000, new SimpleMeterRegistry());
+  private int computationCount;
+
+  @Test
+  void computesARepeatedResponseOnce() throws IOException {
+    assertThat(fetch(1000)).hasSize(1000).isEqualTo(fetch(1000));
+    assertThat(computationCount).isEqualTo(1);
+  }
+
+  @Test
+  void streamsAResponseThatIsTooLargeToKeep() throws IOException {
+    assertThat(fetch(3000)).hasSize(3000).isEqualTo(fetch(3000));
+    assertThat(computationCount).isEqualTo(2);
+  }
+
+  @Test
+  void neverKeepsAPartialResponse() throws IOException {
+    assertThatIOException()
+        .isThrownBy(() ->
+            cache.write(
+                KEY,
+                OutputStream.nullOutputStream(),
+                output -> {
+                  output.write(1);
+                  throw new IOException("disk failure");
+                }));
+
+    assertThat(fetch(10)).hasSize(10);
+  }
+
+  private byte[] fetch(int byteCount) throws IOException {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    cache.write(
+        KEY,
+        response,
+        output -> {
+          computationCount++;
+          for (int i = 0; i < byteCount; i++) {
+            output.write(i);
+          }
+        });
+    return response.toByteArray();
+  }
+}
