@@ -25,6 +25,7 @@ public final class CatalogNames {
           "assets",
           "avatars",
           "changes",
+          "changes",
           "dashboard",
           "favicon.ico",
           "head",

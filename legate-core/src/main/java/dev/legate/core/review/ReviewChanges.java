@@ -85,6 +85,9 @@ final class ReviewChanges {
           throw new InvariantViolationException(
               "the record has a review change of an unknown kind; upgrade this site");
     }
+    if (!change.hasStatus()) {
+      ReviewFeed.append(tables, number);
+    }
   }
 
   private void applyUpdate(ReviewUpdate update) {

@@ -79,6 +79,13 @@ public final class ReviewView {
     scanIndex(ReviewIndex.BY_UPDATE_TIME, order, visitor);
   }
 
+  /** Returns the numbers of all reviews, oldest first. */
+  public List<Integer> listNumbers() {
+    return tables.list(ReviewTables.INDEX, ReviewIndex.byCreationTime(StateFilter.ALL)).stream()
+        .map(Long::intValue)
+        .toList();
+  }
+
   public List<Review> listOpenBySource(String branch) {
     return listIndexed(ReviewIndex.openBySource(branch));
   }

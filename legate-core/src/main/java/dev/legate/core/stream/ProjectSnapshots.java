@@ -16,6 +16,7 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.review.ReviewFeed;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,7 @@ public final class ProjectSnapshots {
               .build());
       return;
     }
+    ReviewFeed.appendProject(tables);
     tables.put(
         LogView.STATE,
         Key.EMPTY,

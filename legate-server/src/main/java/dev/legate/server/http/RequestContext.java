@@ -159,8 +159,14 @@ public final class RequestContext {
     PageRequest page = page();
     int start = Math.min(page.offset(), allItems.size());
     List<T> items = allItems.subList(start, Math.min(start + page.size(), allItems.size()));
-    int lastPage = Math.ceilDiv(allItems.size(), page.size());
-    respondWithLinks(items.stream().map(toJson).toList(), page.number() < lastPage, lastPage);
+    setPageLinks(allItems.size());
+    respond(items.stream().map(toJson).toList());
+  }
+
+  /** Sets the {@code Link} header for the requested page of {@code totalCount} items. */
+  public void setPageLinks(int totalCount) {
+    int lastPage = Math.ceilDiv(totalCount, page().size());
+    setLinkHeader(page().number() < lastPage, lastPage);
   }
 
   /** Responds with the requested page of {@code allItems}, reading one item past its end. */
@@ -173,7 +179,8 @@ public final class RequestContext {
 
   /** Responds with {@code items}, which the caller has already cut to {@link #page()}. */
   public void respondSlice(List<?> items, boolean hasNextPage) {
-    respondWithLinks(items, hasNextPage, 0);
+    setLinkHeader(hasNextPage, 0);
+    respond(items);
   }
 
   void setPrincipal(Principal principal) {
@@ -188,7 +195,7 @@ public final class RequestContext {
     this.csrfToken = csrfToken;
   }
 
-  private void respondWithLinks(List<?> items, boolean hasNextPage, int lastPage) {
+  private void setLinkHeader(boolean hasNextPage, int lastPage) {
     int number = page().number();
     List<String> links = new ArrayList<>();
     if (hasNextPage) {
@@ -204,7 +211,6 @@ public final class RequestContext {
     if (!links.isEmpty()) {
       http.header("Link", String.join(", ", links));
     }
-    respond(items);
   }
 
   private String formatLink(int pageNumber, String relation) {

@@ -4,23 +4,43 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.http.Routes;
 import dev.legate.server.merge.AutoMergeWorker;
 import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.merge.MergeExecutor;
 import dev.legate.server.merge.MergeService;
+import dev.legate.server.pulls.CommentRoutes;
+import dev.legate.server.pulls.DraftRoutes;
+import dev.legate.server.pulls.GerritRoutes;
+import dev.legate.server.pulls.IssueRoutes;
+import dev.legate.server.pulls.PullRenderers;
+import dev.legate.server.pulls.PullRoutes;
+import dev.legate.server.pulls.ReviewRoutes;
+import dev.legate.server.pulls.ReviewWebhookEvents;
+import dev.legate.server.pulls.SearchRoutes;
+import dev.legate.server.pulls.StatusRoutes;
+import dev.legate.server.pulls.VoteRoutes;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.search.ReviewSearch;
+import dev.legate.server.search.SearchIndexer;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 
 /** Wires reviews, merges and review search. */
 public final class ReviewModule implements AutoCloseable {
-  private final ReviewServices reviews;
+  private final ReviewServices services;
   private final MergeChecker mergeChecker;
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
+  private final SearchIndexer indexer;
+  private final ReviewSearch search;
+  private final PullRenderers renderers;
 
+  /** Creates the module, which must happen before the cluster and the federation start. */
   public ReviewModule(
+      Path dataDirectory,
       SiteCluster cluster,
       Federation federation,
       CatalogModule catalog,
@@ -28,18 +48,22 @@ public final class ReviewModule implements AutoCloseable {
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
-    reviews = ReviewServices.create(store, federation, users, diffs);
-    mergeChecker = new MergeChecker(federation, users, reviews.ranges(), diffs);
+    services = ReviewServices.create(store, federation, users, diffs);
+    mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
         new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker);
     executor.registerHandler();
     merges = new MergeService(store, federation, mergeChecker, executor, meters);
     autoMergeWorker =
         new AutoMergeWorker(cluster, federation, catalog.catalog(), store, mergeChecker, merges);
+    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster);
+    search =
+        new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);
+    renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
   }
 
   public ReviewServices services() {
-    return reviews;
+    return services;
   }
 
   public MergeChecker mergeChecker() {
@@ -50,13 +74,35 @@ public final class ReviewModule implements AutoCloseable {
     return merges;
   }
 
+  public ReviewSearch search() {
+    return search;
+  }
+
+  public ReviewWebhookEvents webhookEvents() {
+    return new ReviewWebhookEvents(renderers);
+  }
+
+  public void registerRoutes(Routes routes) {
+    new PullRoutes(services, merges, renderers).register(routes);
+    new IssueRoutes(services.reviews(), renderers).register(routes);
+    new CommentRoutes(services, renderers).register(routes);
+    new VoteRoutes(services, renderers).register(routes);
+    new StatusRoutes(services, renderers).register(routes);
+    new ReviewRoutes(services, merges, renderers).register(routes);
+    new DraftRoutes(services, renderers).register(routes);
+    new SearchRoutes(search, services.users()).register(routes);
+    new GerritRoutes(search).register(routes);
+  }
+
   /** Starts the background work. Call it after the federation has started. */
   public void start() {
     autoMergeWorker.start();
+    indexer.start();
   }
 
   @Override
   public void close() {
     autoMergeWorker.close();
+    indexer.close();
   }
 }

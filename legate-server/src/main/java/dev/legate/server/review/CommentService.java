@@ -57,7 +57,7 @@ public final class CommentService {
       if (!votes || e.getCode() != Code.SITE_DISCONNECTED) {
         throw e;
       }
-      drafts.keepRefused(access, number, prepared);
+      drafts.saveBatch(access, number, prepared);
       throw new RefusedException(
           e.getRefusal().toBuilder()
               .setMessage(e.getMessage() + "; the vote was saved as your draft")
@@ -105,6 +105,14 @@ public final class CommentService {
             ? requestId
             : Hashing.sha256().hashBytes(batch.toByteArray()).toString();
     return publishComments(access, number, batch, batchId);
+  }
+
+  /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */
+  public void saveDraft(ProjectAccess access, int number, PublishComments batch) {
+    drafts.saveBatch(
+        access,
+        number,
+        store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch)));
   }
 
   @CanIgnoreReturnValue

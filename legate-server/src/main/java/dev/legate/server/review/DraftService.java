@@ -89,8 +89,9 @@ public final class DraftService {
     updateDraft(access, number, ReviewDraft.Builder::clear);
   }
 
-  /** Saves a vote that its review's owner could not be asked for, with its comments. */
-  void keepRefused(ProjectAccess access, int number, PublishComments batch) {
+  /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
+  void saveBatch(ProjectAccess access, int number, PublishComments batch) {
+    batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
     updateDraft(
         access,
         number,

@@ -42,6 +42,17 @@ public final class ReviewUsers {
     return toReviewUser(catalog.view().requireUser(login));
   }
 
+  /** Returns the readers of {@code project} in the team {@code slug} of its organization. */
+  public List<ReviewUser> listTeamReaders(Project project, String slug) {
+    CatalogView view = catalog.view();
+    return view.streamMembers(
+            project.getOwnerId(), view.requireTeam(project.getOwnerId(), slug).getId())
+        .map(membership -> view.requireAccount(membership.getUserId()))
+        .filter(user -> hasPermission(project, user, Permission.READ))
+        .map(ReviewUsers::toReviewUser)
+        .toList();
+  }
+
   /** Returns the readers of {@code project} whom the Markdown {@code bodies} mention. */
   List<ReviewUser> listMentioned(Project project, Stream<String> bodies) {
     return bodies

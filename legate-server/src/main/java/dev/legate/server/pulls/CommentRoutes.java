@@ -1,0 +1,154 @@
+package dev.legate.server.pulls;
+
+import static dev.legate.server.pulls.PullRequests.ISSUE;
+import static dev.legate.server.pulls.PullRequests.PULL;
+import static dev.legate.server.pulls.PullRequests.READER;
+import static dev.legate.server.pulls.PullRequests.REPOSITORY;
+
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.review.ReviewServices;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+
+/** GitHub's endpoints for issue comments and review comments. */
+public final class CommentRoutes {
+  private final ReviewServices services;
+  private final PullRenderers renderers;
+
+  public CommentRoutes(ReviewServices services, PullRenderers renderers) {
+    this.services = services;
+    this.renderers = renderers;
+  }
+
+  public void register(Routes routes) {
+    registerCollection(routes, "issues", Comment.Kind.GENERAL);
+    registerCollection(routes, "pulls", Comment.Kind.INLINE);
+    routes.post(
+        ISSUE + "/comments",
+        READER,
+        request ->
+            publishComment(request, PublishComments.newBuilder().setBody(readText(request))));
+    routes.post(PULL + "/comments", READER, this::createInlineComment);
+    routes.post(PULL + "/comments/{id}/replies", READER, this::createReply);
+  }
+
+  static String readText(RequestContext request) {
+    return PullRequests.requireField("body", request.readBody(CommentInput.class).body());
+  }
+
+  /** Returns the comment in the request's path, which must be of the collection's {@code kind}. */
+  static Comment getComment(RequestContext request, ReviewView reviews, Comment.Kind kind) {
+    return reviews
+        .findComment(request.pathParamAsLong("id"))
+        .filter(comment -> comment.getKind() == kind)
+        // A repeat of a deletion with the same Idempotency-Key succeeds again.
+        .filter(comment ->
+            !comment.getDeleted()
+                || reviews.project().log().findResult(request.requestId()).isPresent())
+        .orElseThrow(() -> HttpError.notFound("The comment does not exist"));
+  }
+
+  private void registerCollection(Routes routes, String collection, Comment.Kind kind) {
+    String itemPath = "%s/%s/comments/{id}".formatted(REPOSITORY, collection);
+    renderers.addQuery(
+        routes,
+        "%s/%s/{number}/comments".formatted(REPOSITORY, collection),
+        (request, context) -> listComments(request, context, kind));
+    renderers.addQuery(
+        routes,
+        itemPath,
+        (request, context) ->
+            request.respond(
+                new CommentJson(context)
+                    .renderComment(getComment(request, context.reviews(), kind))));
+    routes.patch(itemPath, READER, request -> editComment(request, kind));
+    routes.delete(itemPath, READER, request -> deleteComment(request, kind));
+  }
+
+  private static void listComments(
+      RequestContext request, RenderContext context, Comment.Kind kind) {
+    long sinceMillis = request.queryParam("since").map(CommentRoutes::parseTimeMillis).orElse(0L);
+    List<Comment> comments =
+        context.reviews().listComments(context.getReview(request).getNumber(), kind).stream()
+            .filter(comment ->
+                Math.max(comment.getCreated().getTimeMillis(), comment.getEdited().getTimeMillis())
+                    >= sinceMillis)
+            .toList();
+    boolean descending =
+        request.queryParam("direction").filter("desc"::equalsIgnoreCase).isPresent();
+    PullRequests.respondPage(
+        request,
+        descending ? comments.reversed() : comments,
+        new CommentJson(context)::renderComment);
+  }
+
+  private void createInlineComment(RequestContext request) {
+    NewComment comment = request.readBody(CommentInput.class).toNewComment(request, services);
+    publishComment(request, PublishComments.newBuilder().addComments(comment));
+  }
+
+  private void createReply(RequestContext request) {
+    NewComment.Builder reply =
+        NewComment.newBuilder()
+            .setBody(readText(request))
+            .setReplyToId(request.pathParamAsLong("id"));
+    publishComment(request, PublishComments.newBuilder().addComments(reply));
+  }
+
+  private void publishComment(RequestContext request, PublishComments.Builder batch) {
+    List<Comment> comments =
+        services
+            .comments()
+            .publishComments(
+                request.access(),
+                PullRequests.getNumber(request),
+                batch.build(),
+                request.requestId());
+    renderers.respondAfterWrite(
+        request, 201, context -> new CommentJson(context).renderComment(comments.getFirst()));
+  }
+
+  private void editComment(RequestContext request, Comment.Kind kind) {
+    Comment comment =
+        services
+            .comments()
+            .editComment(
+                request.access(),
+                getCommentId(request, kind),
+                readText(request),
+                request.requestId());
+    renderers.respondAfterWrite(
+        request, 200, context -> new CommentJson(context).renderComment(comment));
+  }
+
+  private void deleteComment(RequestContext request, Comment.Kind kind) {
+    services
+        .comments()
+        .deleteComment(request.access(), getCommentId(request, kind), request.requestId());
+    request.respondNoContent();
+  }
+
+  private long getCommentId(RequestContext request, Comment.Kind kind) {
+    return services
+        .store()
+        .read(
+            request.access().projectId(), snapshot -> getComment(request, snapshot.reviews(), kind))
+        .getId();
+  }
+
+  private static long parseTimeMillis(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw HttpError.invalid(
+          "since must be a time such as 2030-01-31T12:00:00Z, not \"%s\"".formatted(text));
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.legate.server.pulls;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.legate.core.proto.MergeMethod;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.server.http.RequestContext;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a request to merge, now or when ready, with GitHub's field names. */
+record MergeInput(
+    @Nullable String mergeMethod,
+    @Nullable String sha,
+    @Nullable String commitTitle,
+    @Nullable String commitMessage,
+    @Nullable Boolean deleteBranch) {
+
+  static MergeOptions readOptions(RequestContext request) {
+    MergeInput input = request.readBody(MergeInput.class);
+    Map<String, MergeMethod> methods =
+        Map.of(
+            "merge", MergeMethod.MERGE, "squash", MergeMethod.SQUASH, "rebase", MergeMethod.REBASE);
+    MergeOptions.Builder options =
+        MergeOptions.newBuilder()
+            .setMethod(
+                PullRequests.parseChoice(
+                    "merge_method", requireNonNullElse(input.mergeMethod, "merge"), methods))
+            .setExpectedHeadId(nullToEmpty(input.sha))
+            .setCommitTitle(nullToEmpty(input.commitTitle))
+            .setCommitMessage(nullToEmpty(input.commitMessage));
+    Optional.ofNullable(input.deleteBranch).ifPresent(options::setDeleteSourceBranch);
+    return options.build();
+  }
+}

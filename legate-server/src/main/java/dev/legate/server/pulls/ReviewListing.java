@@ -1,0 +1,92 @@
+package dev.legate.server.pulls;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.StateFilter;
+import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.RequestContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** One page of a project's reviews, selected by the query parameters of GitHub's lists. */
+record ReviewListing(List<Review> reviews, boolean hasNextPage) {
+  static ReviewListing read(RequestContext request, ReviewView view) {
+    StateFilter state =
+        parseParameter(
+            request,
+            "state",
+            "open",
+            Map.of("open", StateFilter.OPEN, "closed", StateFilter.CLOSED, "all", StateFilter.ALL));
+    boolean byUpdateTime =
+        parseParameter(request, "sort", "created", Map.of("created", false, "updated", true));
+    ScanOrder order =
+        parseParameter(
+            request,
+            "direction",
+            "desc",
+            Map.of("asc", ScanOrder.ASCENDING, "desc", ScanOrder.DESCENDING));
+    Predicate<Review> filter = createFilter(request).and(state::matches);
+    PageRequest page = request.page();
+    AtomicInteger matchCount = new AtomicInteger();
+    List<Review> reviews = new ArrayList<>();
+    Predicate<Review> visitor =
+        review -> {
+          if (filter.test(review) && matchCount.incrementAndGet() > page.offset()) {
+            reviews.add(review);
+          }
+          return reviews.size() <= page.size();
+        };
+    if (byUpdateTime) {
+      view.scanByUpdateTime(order, visitor);
+    } else {
+      view.scanByCreationTime(state, order, visitor);
+    }
+    return new ReviewListing(
+        reviews.stream().limit(page.size()).toList(), reviews.size() > page.size());
+  }
+
+  void respond(RequestContext request, Function<Review, JsonNode> renderer) {
+    request.respondSlice(reviews.stream().map(renderer).toList(), hasNextPage);
+  }
+
+  /** Removes the {@code OWNER:} that GitHub clients put before a branch. Git forbids the colon. */
+  static String removeOwnerPrefix(String head) {
+    return RefNames.shortenBranch(head.substring(head.indexOf(':') + 1));
+  }
+
+  private static Predicate<Review> createFilter(RequestContext request) {
+    List<Predicate<Review>> filters = new ArrayList<>();
+    request
+        .queryParam("head")
+        .map(ReviewListing::removeOwnerPrefix)
+        .ifPresent(branch -> filters.add(review -> review.getSourceBranch().equals(branch)));
+    request
+        .queryParam("base")
+        .ifPresent(branch -> filters.add(review -> review.getTargetBranch().equals(branch)));
+    request
+        .queryParam("creator")
+        .ifPresent(
+            login -> filters.add(review -> review.getAuthor().getLogin().equalsIgnoreCase(login)));
+    for (String label :
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .split(request.queryParam("labels").orElse(""))) {
+      filters.add(review -> review.getLabelsList().stream().anyMatch(label::equalsIgnoreCase));
+    }
+    return review -> filters.stream().allMatch(filter -> filter.test(review));
+  }
+
+  private static <T> T parseParameter(
+      RequestContext request, String name, String defaultValue, Map<String, T> choices) {
+    return PullRequests.parseChoice(name, request.queryParam(name).orElse(defaultValue), choices);
+  }
+}

@@ -1,0 +1,258 @@
+package dev.legate.server.pulls;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.legate.server.pulls.PullRequests.PULL;
+import static dev.legate.server.pulls.PullRequests.READER;
+
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.review.DraftService;
+import dev.legate.server.review.ReviewServices;
+import dev.legate.server.review.ReviewSnapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * GitHub's pull request review endpoints: a summary with a verdict and inline comments.
+ *
+ * <p>GitHub's pending review is the caller's draft. Its ID is that of the pull request.
+ */
+public final class VoteRoutes {
+  private static final String SUMMARY = PULL + "/reviews/{id}";
+
+  private record VoteInput(
+      @Nullable String body,
+      @Nullable String event,
+      @Nullable String commitId,
+      @Nullable List<CommentInput> comments) {}
+
+  private final ReviewServices services;
+  private final PullRenderers renderers;
+
+  public VoteRoutes(ReviewServices services, PullRenderers renderers) {
+    this.services = services;
+    this.renderers = renderers;
+  }
+
+  public void register(Routes routes) {
+    renderers.addQuery(routes, PULL + "/reviews", VoteRoutes::listSummaries);
+    renderers.addQuery(
+        routes,
+        SUMMARY,
+        (request, context) ->
+            request.respond(
+                new CommentJson(context).renderComment(getSummary(request, context.reviews()))));
+    renderers.addQuery(routes, SUMMARY + "/comments", VoteRoutes::listSummaryComments);
+    routes.post(PULL + "/reviews", READER, this::createSummary);
+    routes.put(SUMMARY, READER, this::editSummary);
+    routes.delete(SUMMARY, READER, this::discardPending);
+    routes.post(SUMMARY + "/events", READER, this::submitPending);
+    routes.put(SUMMARY + "/dismissals", AccessRule.project(Permission.ADMIN), this::dismissVote);
+    routes.post(PullRequests.REVIEW + "/draft/publish", READER, this::publishDraft);
+  }
+
+  private static void listSummaries(RequestContext request, RenderContext context) {
+    PullRequests.respondPage(
+        request,
+        context
+            .reviews()
+            .listComments(context.getReview(request).getNumber(), Comment.Kind.SUMMARY),
+        new CommentJson(context)::renderComment);
+  }
+
+  private static void listSummaryComments(RequestContext request, RenderContext context) {
+    Comment summary = getSummary(request, context.reviews());
+    List<Comment> comments =
+        context.reviews().listComments(summary.getReviewNumber()).stream()
+            .filter(comment -> comment.getSummaryId() == summary.getId())
+            .toList();
+    PullRequests.respondPage(request, comments, new CommentJson(context)::renderComment);
+  }
+
+  private void createSummary(RequestContext request) {
+    VoteInput input = request.readBody(VoteInput.class);
+    int number = PullRequests.getNumber(request);
+    PublishComments.Builder batch =
+        services
+            .store()
+            .read(request.access().projectId(), snapshot -> toBatch(snapshot, number, input));
+    if (input.event() == null) {
+      services.comments().saveDraft(request.access(), number, batch.build());
+      respondWithPending(request, batch.getBody());
+      return;
+    }
+    batch.setVerdict(parseVerdict(input.event()));
+    respondWithSummary(
+        request,
+        services
+            .comments()
+            .publishComments(request.access(), number, batch.build(), request.requestId())
+            .getFirst());
+  }
+
+  private PublishComments.Builder toBatch(ReviewSnapshot snapshot, int number, VoteInput input)
+      throws IOException {
+    Revision revision =
+        CommentInput.findRevision(
+            snapshot.reviews(), snapshot.reviews().getReview(number), input.commitId());
+    PublishComments.Builder batch =
+        PublishComments.newBuilder()
+            .setSummary(true)
+            .setBody(nullToEmpty(input.body()))
+            .setRevision(revision.getNumber());
+    for (CommentInput comment : PullRequests.listItems("comments", input.comments())) {
+      batch.addComments(comment.toNewComment(snapshot, services, revision));
+    }
+    return batch;
+  }
+
+  private void submitPending(RequestContext request) {
+    requirePendingId(request);
+    publishDraft(request);
+  }
+
+  /** A field that the request omits comes from the draft. */
+  private void publishDraft(RequestContext request) {
+    VoteInput input = request.readBody(VoteInput.class);
+    int number = PullRequests.getNumber(request);
+    ReviewDraft summary =
+        services
+            .store()
+            .read(
+                request.access().projectId(),
+                snapshot -> {
+                  ReviewDraft.Builder draft =
+                      DraftService.getDraft(snapshot.project(), number, request.principal().id())
+                          .toBuilder();
+                  Optional.ofNullable(input.body()).ifPresent(draft::setBody);
+                  Optional.ofNullable(input.event())
+                      .map(VoteRoutes::parseVerdict)
+                      .ifPresent(draft::setVerdict);
+                  if (input.commitId() != null) {
+                    Review review = snapshot.reviews().getReview(number);
+                    draft.setRevision(
+                        CommentInput.findRevision(snapshot.reviews(), review, input.commitId())
+                            .getNumber());
+                  }
+                  return draft.build();
+                });
+    List<Comment> comments =
+        services
+            .comments()
+            .publishDraft(
+                request.access(),
+                number,
+                summary.getBody(),
+                summary.getVerdict(),
+                summary.getRevision(),
+                request.requestId());
+    respondWithSummary(request, comments.getFirst());
+  }
+
+  private void discardPending(RequestContext request) {
+    requirePendingId(request);
+    services.drafts().discardDraft(request.access(), PullRequests.getNumber(request));
+    respondWithPending(request, "");
+  }
+
+  private void editSummary(RequestContext request) {
+    long summaryId = readSummary(request).getId();
+    respondWithSummary(
+        request,
+        services
+            .comments()
+            .editComment(
+                request.access(), summaryId, CommentRoutes.readText(request), request.requestId()));
+  }
+
+  private void dismissVote(RequestContext request) {
+    Comment summary = readSummary(request);
+    if (summary.getVerdict() == Verdict.NO_VERDICT) {
+      throw HttpError.invalid("Only an approval or a request for changes can be dismissed");
+    }
+    ReviewEdit edit =
+        ReviewEdit.newBuilder().setDismissedVoterId(summary.getAuthor().getId()).build();
+    services
+        .reviews()
+        .editReview(request.access(), summary.getReviewNumber(), edit, request.requestId());
+    respondWithSummary(request, summary);
+  }
+
+  private void requirePendingId(RequestContext request) {
+    if (services.store().getReview(request.access(), PullRequests.getNumber(request)).getId()
+        != request.pathParamAsLong("id")) {
+      throw HttpError.invalid("Review %s is not pending".formatted(request.pathParam("id")));
+    }
+  }
+
+  private Comment readSummary(RequestContext request) {
+    return services
+        .store()
+        .read(request.access().projectId(), snapshot -> getSummary(request, snapshot.reviews()));
+  }
+
+  private void respondWithSummary(RequestContext request, Comment summary) {
+    renderers.respondAfterWrite(
+        request, 200, context -> new CommentJson(context).renderComment(summary));
+  }
+
+  private void respondWithPending(RequestContext request, String body) {
+    renderers.respondAfterWrite(
+        request,
+        200,
+        context -> {
+          Review review = context.getReview(request);
+          Comment pending =
+              Comment.newBuilder()
+                  .setId(review.getId())
+                  .setReviewNumber(review.getNumber())
+                  .setKind(Comment.Kind.SUMMARY)
+                  .setAuthor(
+                      ReviewUser.newBuilder()
+                          .setId(request.principal().id())
+                          .setLogin(request.principal().login()))
+                  .setBody(body)
+                  .build();
+          return new CommentJson(context)
+              .renderComment(pending)
+              .put("state", "PENDING")
+              .remove(List.of("submitted_at", "created_at", "updated_at"));
+        });
+  }
+
+  private static Comment getSummary(RequestContext request, ReviewView reviews) {
+    Comment summary = CommentRoutes.getComment(request, reviews, Comment.Kind.SUMMARY);
+    if (summary.getReviewNumber() != PullRequests.getNumber(request)) {
+      throw HttpError.notFound("The review belongs to another pull request");
+    }
+    return summary;
+  }
+
+  private static Verdict parseVerdict(String event) {
+    return PullRequests.parseChoice(
+        "event",
+        event,
+        Map.of(
+            "APPROVE",
+            Verdict.APPROVE,
+            "REQUEST_CHANGES",
+            Verdict.REQUEST_CHANGES,
+            "COMMENT",
+            Verdict.NO_VERDICT));
+  }
+}

@@ -1,0 +1,187 @@
+package dev.legate.server.search;
+
+import com.google.common.base.CharMatcher;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.search.SearchQuery.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.QueryBuilder;
+
+/** The schema of the index: how reviews become documents, and search terms Lucene queries. */
+final class ReviewDocuments {
+  /** Raise it with any change to this class, so that nodes rebuild their index. */
+  static final String SCHEMA_VERSION = "1";
+
+  static final Analyzer ANALYZER = new StandardAnalyzer();
+  static final String PROJECT_ID_VALUES = "projectIdValue";
+  static final String NUMBER_VALUES = "numberValue";
+  static final String CREATION_TIME_VALUES = "creationTime";
+  static final String UPDATE_TIME_VALUES = "updateTime";
+
+  private static final int MAX_TEXT_LENGTH = 1 << 20;
+  private static final Pattern COMMIT_PREFIX = Pattern.compile("[0-9a-f]{7,40}");
+
+  /** The analyzer would keep "Login.java" and "max_size" whole, hiding the words in them. */
+  private static final CharMatcher WORD_JOINERS = CharMatcher.anyOf("._:");
+
+  private ReviewDocuments() {}
+
+  static Term createKeyTerm(long projectId, int number) {
+    return new Term("key", projectId + "/" + number);
+  }
+
+  static Term createProjectTerm(long projectId) {
+    return new Term("projectId", Long.toString(projectId));
+  }
+
+  static Term createShardTerm(int shardId) {
+    return new Term("shardId", Integer.toString(shardId));
+  }
+
+  static Document createDocument(int shardId, ReviewView view, Review review) {
+    long projectId = view.project().projectId();
+    int number = review.getNumber();
+    List<Comment> comments = view.listComments(number);
+    Document document = new Document();
+    for (Term term :
+        List.of(
+            createKeyTerm(projectId, number),
+            createProjectTerm(projectId),
+            createShardTerm(shardId))) {
+      document.add(new StringField(term.field(), term.text(), Field.Store.NO));
+    }
+    document.add(new NumericDocValuesField(PROJECT_ID_VALUES, projectId));
+    document.add(new NumericDocValuesField(NUMBER_VALUES, number));
+    document.add(
+        new NumericDocValuesField(CREATION_TIME_VALUES, review.getCreated().getLogicalTime()));
+    document.add(
+        new NumericDocValuesField(
+            UPDATE_TIME_VALUES, view.getActivity(number).getUpdatedAtMillis()));
+    document.add(
+        new TextField(SearchField.TEXT.name(), collectText(review, comments), Field.Store.NO));
+    for (SearchField field : SearchField.values()) {
+      streamKeywords(field, view, review, comments)
+          .distinct()
+          .forEach(value ->
+              document.add(
+                  new StringField(field.name(), SearchQuery.normalize(value), Field.Store.NO)));
+    }
+    return document;
+  }
+
+  /** Returns the query for all conditions but those on projects, within {@code scope}. */
+  static Query createQuery(SearchQuery query, Term scope) {
+    BooleanQuery.Builder all = new BooleanQuery.Builder().add(new TermQuery(scope), Occur.FILTER);
+    for (Condition condition : query.conditions()) {
+      if (!condition.field().namesProject()) {
+        translateCondition(condition)
+            .ifPresent(
+                clause -> all.add(clause, condition.negated() ? Occur.MUST_NOT : Occur.FILTER));
+      }
+    }
+    return all.build();
+  }
+
+  /** Returns empty for text without any word, such as a dash. */
+  private static Optional<Query> translateCondition(Condition condition) {
+    String value = condition.value();
+    if (condition.field() != SearchField.TEXT) {
+      return Optional.of(matchKeyword(condition.field(), value));
+    }
+    Query words =
+        new QueryBuilder(ANALYZER)
+            .createPhraseQuery(SearchField.TEXT.name(), WORD_JOINERS.replaceFrom(value, ' '));
+    if (words == null) {
+      return Optional.empty();
+    }
+    BooleanQuery.Builder any =
+        new BooleanQuery.Builder()
+            .add(words, Occur.SHOULD)
+            .add(
+                matchKeyword(SearchField.NUMBER, CharMatcher.is('#').trimLeadingFrom(value)),
+                Occur.SHOULD)
+            .add(matchKeyword(SearchField.CHANGE_ID, value), Occur.SHOULD);
+    if (COMMIT_PREFIX.matcher(value).matches()) {
+      any.add(matchKeyword(SearchField.COMMIT, value), Occur.SHOULD);
+    }
+    return Optional.of(any.build());
+  }
+
+  private static Query matchKeyword(SearchField field, String value) {
+    Term term = new Term(field.name(), value);
+    return field == SearchField.COMMIT && COMMIT_PREFIX.matcher(value).matches()
+        ? new PrefixQuery(term)
+        : new TermQuery(term);
+  }
+
+  private static Stream<String> streamKeywords(
+      SearchField field, ReviewView view, Review review, List<Comment> comments) {
+    return switch (field) {
+      case STATE -> listStates(review).stream();
+      case AUTHOR -> Stream.of(review.getAuthor().getLogin());
+      case REVIEWER -> review.getReviewersList().stream().map(ReviewUser::getLogin);
+      case ATTENTION ->
+          view.listAttention(review.getNumber()).stream().map(entry -> entry.getUser().getLogin());
+      case COMMENTER -> comments.stream().map(comment -> comment.getAuthor().getLogin());
+      case LABEL -> review.getLabelsList().stream();
+      case TARGET -> Stream.of(review.getTargetBranch());
+      case SOURCE -> Stream.of(review.getSourceBranch());
+      case TOPIC -> Stream.of(review.getTopic());
+      case NUMBER -> Stream.of(Integer.toString(review.getNumber()));
+      case CHANGE_ID -> Stream.of(review.getChangeId());
+      case COMMIT ->
+          Stream.concat(
+              Stream.of(review.getMergeCommitId()),
+              view.listRevisions(review.getNumber()).stream().map(Revision::getHeadId));
+      case TEXT, PROJECT, PROJECT_OWNER -> Stream.empty();
+    };
+  }
+
+  private static List<String> listStates(Review review) {
+    List<String> states = new ArrayList<>(List.of("pr"));
+    states.add(Reviews.isOpen(review) ? "open" : "closed");
+    states.add(review.getState() == Review.State.MERGED ? "merged" : "unmerged");
+    if (review.getDraft()) {
+      states.add("draft");
+    }
+    return states;
+  }
+
+  private static String collectText(Review review, List<Comment> comments) {
+    StringBuilder text =
+        new StringBuilder(
+            String.join(
+                "\n",
+                review.getTitle(),
+                review.getDescription(),
+                review.getSourceBranch(),
+                review.getTopic()));
+    for (Comment comment : comments) {
+      if (text.length() < MAX_TEXT_LENGTH) {
+        text.append('\n').append(comment.getBody());
+      }
+    }
+    return WORD_JOINERS.replaceFrom(SearchQuery.normalize(text.toString()), ' ');
+  }
+}

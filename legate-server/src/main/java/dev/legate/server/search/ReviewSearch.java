@@ -1,0 +1,177 @@
+package dev.legate.server.search;
+
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.auth.Authenticator;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.search.proto.ShardMatch;
+import dev.legate.server.search.proto.ShardMatches;
+import dev.legate.server.search.proto.ShardSearchRequest;
+import dev.legate.server.search.proto.ShardSearchResponse;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Searches the reviews of all shards of this site. No search crosses the link. */
+public final class ReviewSearch {
+  /** Only this many of a query's results can be paged through, as on GitHub. */
+  public static final int MAX_RESULT_COUNT = 1000;
+
+  private static final Logger logger = LoggerFactory.getLogger(ReviewSearch.class);
+  private static final RpcMethod<ShardSearchRequest, ShardSearchResponse> SEARCH_SHARD =
+      RpcMethod.unary(
+          "Search/SearchShard",
+          ShardSearchRequest.getDefaultInstance(),
+          ShardSearchResponse.getDefaultInstance());
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
+  private static final int DASHBOARD_SECTION_SIZE = 25;
+  private static final Comparator<ShardMatch> RESULT_ORDER =
+      Comparator.comparingLong(ShardMatch::getSortKey)
+          .thenComparingLong(ShardMatch::getProjectId)
+          .reversed();
+
+  private final SiteCluster cluster;
+  private final Authorizer authorizer;
+  private final ShardSearcher localSearcher;
+  private final Timer timer;
+
+  public ReviewSearch(
+      SiteCluster cluster,
+      SearchIndexer indexer,
+      Authenticator authenticator,
+      Authorizer authorizer,
+      MeterRegistry meters) {
+    ShardSearcher searcher = new ShardSearcher(cluster, indexer, authorizer);
+    this.cluster = cluster;
+    this.authorizer = authorizer;
+    this.localSearcher = searcher;
+    this.timer = meters.timer("legate.search.duration");
+    cluster
+        .rpcServer()
+        .register(
+            SEARCH_SHARD,
+            (_, request) ->
+                searcher.searchShard(
+                    authenticator
+                        .authenticateCredential(request.getCredential())
+                        .orElseThrow(() ->
+                            new RefusedException(Code.FORBIDDEN, "the credential was revoked")),
+                    request));
+  }
+
+  /** Searches every project that {@code principal} can read, or refuses an invalid query. */
+  public SearchResult search(Principal principal, String query, int offset, int limit) {
+    return runQueries(principal, 0, List.of(query), offset, limit).getFirst();
+  }
+
+  public SearchResult searchProject(ProjectAccess access, String query, int offset, int limit) {
+    return runQueries(access.principal(), access.projectId(), List.of(query), offset, limit)
+        .getFirst();
+  }
+
+  public Dashboard loadDashboard(Principal principal) {
+    List<String> queries =
+        List.of(
+            "attention:@me",
+            "is:open author:@me",
+            "is:open -is:draft reviewer:@me",
+            "is:closed author:@me");
+    List<SearchResult> results = runQueries(principal, 0, queries, 0, DASHBOARD_SECTION_SIZE);
+    return new Dashboard(results.get(0), results.get(1), results.get(2), results.get(3));
+  }
+
+  private List<SearchResult> runQueries(
+      Principal principal, long projectId, List<String> queries, int offset, int limit) {
+    // Parsing here reports an invalid query as such, not as a failure of every shard.
+    queries.forEach(query -> SearchQuery.parse(query, principal.login()));
+    if (offset >= MAX_RESULT_COUNT) {
+      throw new RefusedException(
+          Code.INVALID,
+          "only the first %d results are available; narrow the query".formatted(MAX_RESULT_COUNT));
+    }
+    ShardSearchRequest request =
+        ShardSearchRequest.newBuilder()
+            .setCredential(principal.credential())
+            .setProjectId(projectId)
+            .addAllQueries(queries)
+            .setLimit(Math.clamp((long) offset + limit, 1, MAX_RESULT_COUNT))
+            .build();
+    Timer.Sample sample = Timer.start();
+    List<Optional<ShardSearchResponse>> responses = askShards(principal, request);
+    sample.stop(timer);
+    boolean incomplete = responses.stream().anyMatch(Optional::isEmpty);
+    return IntStream.range(0, queries.size())
+        .mapToObj(index ->
+            responses.stream()
+                .flatMap(Optional::stream)
+                .map(response -> response.getMatches(index))
+                .toList())
+        .map(matches ->
+            new SearchResult(
+                mergeMatches(principal, matches, offset, limit),
+                matches.stream().mapToInt(ShardMatches::getTotalCount).sum(),
+                incomplete))
+        .toList();
+  }
+
+  private List<Optional<ShardSearchResponse>> askShards(
+      Principal principal, ShardSearchRequest request) {
+    List<ShardLocation> shards =
+        request.getProjectId() == 0
+            ? cluster.listShards()
+            : List.of(cluster.locate(request.getProjectId()));
+    return shards.stream()
+        .filter(shard -> shard.shardId() != SiteCluster.METADATA_SHARD_ID)
+        .gather(
+            Gatherers.mapConcurrent(shards.size(), shard -> askShard(principal, shard, request)))
+        .toList();
+  }
+
+  private Optional<ShardSearchResponse> askShard(
+      Principal principal, ShardLocation shard, ShardSearchRequest template) {
+    ShardSearchRequest request = template.toBuilder().setShardId(shard.shardId()).build();
+    String localNode = cluster.nodeName();
+    for (String node :
+        shard.nodes().stream()
+            .sorted(Comparator.comparing(name -> !name.equals(localNode)))
+            .toList()) {
+      try {
+        return Optional.of(
+            node.equals(localNode)
+                ? localSearcher.searchShard(principal, request)
+                : cluster.getChannel(node, "search").call(SEARCH_SHARD, request, NODE_TIMEOUT));
+      } catch (RpcException | RefusedException e) {
+        logger.debug("A search failed: shardId={}, node={}", shard.shardId(), node, e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ReviewHit> mergeMatches(
+      Principal principal, List<ShardMatches> matches, int offset, int limit) {
+    return matches.stream()
+        .flatMap(shard -> shard.getFirstMatchesList().stream())
+        .sorted(RESULT_ORDER)
+        .skip(offset)
+        .limit(Math.min(limit, MAX_RESULT_COUNT - offset))
+        .flatMap(match ->
+            authorizer
+                .findAccess(principal, match.getProjectId())
+                .map(access -> ReviewHit.decode(access.project(), match))
+                .stream())
+        .toList();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.legate.server.search;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewFeedEntry;
+import dev.legate.core.review.ReviewFeed;
+import dev.legate.core.review.ReviewView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.search.CollectorManager;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SearcherManager;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * One Lucene index of all shards of a node, with its position in each shard's {@link ReviewFeed}.
+ */
+final class SearchIndex implements AutoCloseable {
+  private static final String SCHEMA_KEY = "schema";
+  private static final int BATCH_SIZE = 200;
+  private static final double MAX_CACHED_SEGMENT_MEGABYTES = 2;
+  private static final double MAX_CACHED_MEGABYTES = 8;
+
+  private final Directory directory;
+  private final IndexWriter writer;
+  private final SearcherManager searchers;
+
+  /** The feed positions up to which documents were given to the writer, keyed by shard ID. */
+  private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Lock> shardLocks = new ConcurrentHashMap<>();
+
+  /** Opens the index in {@code path}. One of another schema version is emptied. */
+  SearchIndex(Path path) throws IOException {
+    directory =
+        new NRTCachingDirectory(
+            FSDirectory.open(path), MAX_CACHED_SEGMENT_MEGABYTES, MAX_CACHED_MEGABYTES);
+    writer =
+        new IndexWriter(
+            directory,
+            new IndexWriterConfig(ReviewDocuments.ANALYZER)
+                .setCommitOnClose(false)
+                .setMaxFullFlushMergeWaitMillis(0));
+    try {
+      loadPositions();
+      searchers = new SearcherManager(writer, null);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(writer, directory);
+      throw e;
+    }
+  }
+
+  /** Indexes all changes in {@code shard}, and returns false if {@code timeout} passes first. */
+  boolean catchUp(int shardId, ShardHandle shard, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    ReviewFeed feed = new ReviewFeed(shard.reader());
+    long lastPosition = feed.getLastPosition();
+    Lock lock = shardLocks.computeIfAbsent(shardId, _ -> new ReentrantLock());
+    while (getPosition(shardId) < lastPosition) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0
+          || !Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofNanos(remainingNanos))) {
+        return false;
+      }
+      try {
+        for (ReviewFeedEntry entry : feed.listAfter(getPosition(shardId), BATCH_SIZE)) {
+          indexEntry(
+              shardId, new ReviewView(shard.project(entry.getProjectId())), entry.getNumber());
+          positions.put(shardId, entry.getPosition());
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+    return true;
+  }
+
+  /** Searches everything that was indexed before the call. */
+  void search(Query query, MatchCollector collector) throws IOException {
+    searchers.maybeRefreshBlocking();
+    IndexSearcher searcher = searchers.acquire();
+    try {
+      searcher.search(query, (CollectorManager<MatchCollector, MatchCollector>) collector);
+    } finally {
+      searchers.release(searcher);
+    }
+  }
+
+  /** Flushes new documents, so that the next search does not have to. */
+  void refresh() throws IOException {
+    searchers.maybeRefreshBlocking();
+  }
+
+  /** Makes the index durable. The stored positions may lag the documents, never lead them. */
+  void commit() throws IOException {
+    if (writer.hasUncommittedChanges()) {
+      Map<String, String> data = new HashMap<>(Map.of(SCHEMA_KEY, ReviewDocuments.SCHEMA_VERSION));
+      positions.forEach((shardId, position) -> data.put(shardId.toString(), position.toString()));
+      writer.setLiveCommitData(data.entrySet());
+      writer.commit();
+    }
+  }
+
+  @Override
+  public void close() {
+    IOUtils.closeWhileHandlingException(searchers, writer, directory);
+  }
+
+  private long getPosition(int shardId) {
+    return positions.getOrDefault(shardId, 0L);
+  }
+
+  private void loadPositions() throws IOException {
+    Map<String, String> data = new HashMap<>();
+    writer.getLiveCommitData().forEach(entry -> data.put(entry.getKey(), entry.getValue()));
+    if (ReviewDocuments.SCHEMA_VERSION.equals(data.remove(SCHEMA_KEY))) {
+      data.forEach(
+          (shardId, position) -> positions.put(Integer.valueOf(shardId), Long.valueOf(position)));
+    } else {
+      writer.deleteAll();
+    }
+  }
+
+  private void indexEntry(int shardId, ReviewView view, int number) throws IOException {
+    long projectId = view.project().projectId();
+    if (number == 0) {
+      writer.deleteDocuments(ReviewDocuments.createProjectTerm(projectId));
+    }
+    for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {
+      Optional<Review> review = view.findReview(changedNumber);
+      if (review.isPresent()) {
+        writer.updateDocument(
+            ReviewDocuments.createKeyTerm(projectId, changedNumber),
+            ReviewDocuments.createDocument(shardId, view, review.get()));
+      }
+    }
+  }
+}

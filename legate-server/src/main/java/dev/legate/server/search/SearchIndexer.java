@@ -1,0 +1,141 @@
+package dev.legate.server.search;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns a node's search index: keeps it current, and discards and rebuilds it when it fails. */
+public final class SearchIndexer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(SearchIndexer.class);
+  private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration COMMIT_INTERVAL = Duration.ofMinutes(1);
+
+  private final Path directory;
+  private final SiteCluster cluster;
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("search-indexer").factory());
+  private @Nullable SearchIndex index;
+  private boolean discarded;
+
+  /** An operation on the open index. */
+  interface Operation<T> {
+    T run(SearchIndex index) throws IOException;
+  }
+
+  public SearchIndexer(Path directory, SiteCluster cluster) {
+    this.directory = directory;
+    this.cluster = cluster;
+  }
+
+  public void start() {
+    schedule(UPDATE_INTERVAL, this::updateLocalShards);
+    schedule(COMMIT_INTERVAL, this::commitIfOpen);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+    runLogged(this::commitIfOpen);
+    findOpenIndex().ifPresent(SearchIndex::close);
+  }
+
+  /**
+   * Runs {@code operation}, or refuses with {@code UNAVAILABLE} after discarding a failed index.
+   */
+  @CanIgnoreReturnValue
+  <T> T useIndex(Operation<T> operation) {
+    SearchIndex used = null;
+    try {
+      used = openIndex();
+      return operation.run(used);
+    } catch (IOException | AlreadyClosedException e) {
+      logger.warn("The search index failed and will be rebuilt: directory={}", directory, e);
+      discardIndex(used);
+      throw new RefusedException(Code.UNAVAILABLE, "the search index is being rebuilt");
+    }
+  }
+
+  private synchronized SearchIndex openIndex() throws IOException {
+    if (index == null) {
+      if (scheduler.isShutdown()) {
+        throw new RefusedException(Code.UNAVAILABLE, "the node is stopping");
+      }
+      if (discarded && Files.exists(directory)) {
+        IOUtils.rm(directory);
+      }
+      index = new SearchIndex(directory);
+      discarded = false;
+    }
+    return index;
+  }
+
+  private synchronized void discardIndex(@Nullable SearchIndex failed) {
+    if (Objects.equals(index, failed)) {
+      findOpenIndex().ifPresent(SearchIndex::close);
+      index = null;
+      discarded = true;
+    }
+  }
+
+  private synchronized Optional<SearchIndex> findOpenIndex() {
+    return Optional.ofNullable(index);
+  }
+
+  private void updateLocalShards() {
+    for (ShardLocation location : cluster.listShards()) {
+      if (location.nodes().contains(cluster.nodeName()) && !scheduler.isShutdown()) {
+        runLogged(() -> updateShard(location.shardId()));
+      }
+    }
+  }
+
+  private void updateShard(int shardId) {
+    try (ShardHandle shard = cluster.readShardStale(shardId)) {
+      useIndex(open -> open.catchUp(shardId, shard, UPDATE_INTERVAL));
+    }
+  }
+
+  private void commitIfOpen() {
+    if (findOpenIndex().isPresent()) {
+      useIndex(open -> {
+        open.commit();
+        open.refresh();
+        return open;
+      });
+    }
+  }
+
+  private void schedule(Duration interval, Runnable task) {
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            () -> runLogged(task), interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RefusedException e) {
+      logger.debug("Search indexing was postponed", e);
+    } catch (RuntimeException e) {
+      logger.warn("Search indexing failed", e);
+    }
+  }
+}

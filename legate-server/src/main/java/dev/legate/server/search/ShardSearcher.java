@@ -1,0 +1,91 @@
+package dev.legate.server.search;
+
+import com.google.common.collect.Lists;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.search.proto.ShardMatches;
+import dev.legate.server.search.proto.ShardSearchRequest;
+import dev.legate.server.search.proto.ShardSearchResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.apache.lucene.index.Term;
+
+/** Answers queries on a shard that this node holds. */
+final class ShardSearcher {
+  /** A node that needs longer is rebuilding its index, and another replica answers instead. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
+
+  private final SiteCluster cluster;
+  private final SearchIndexer indexer;
+  private final Authorizer authorizer;
+
+  ShardSearcher(SiteCluster cluster, SearchIndexer indexer, Authorizer authorizer) {
+    this.cluster = cluster;
+    this.indexer = indexer;
+    this.authorizer = authorizer;
+  }
+
+  /** Indexes every write acknowledged before the call first, so users find what they just wrote. */
+  ShardSearchResponse searchShard(Principal principal, ShardSearchRequest request) {
+    try (ShardHandle shard = cluster.readShard(request.getShardId())) {
+      return indexer.useIndex(index -> {
+        if (!index.catchUp(request.getShardId(), shard, CATCH_UP_TIMEOUT)) {
+          throw new RefusedException(Code.UNAVAILABLE, "the search index is catching up");
+        }
+        Term scope =
+            request.getProjectId() == 0
+                ? ReviewDocuments.createShardTerm(request.getShardId())
+                : ReviewDocuments.createProjectTerm(request.getProjectId());
+        Map<Long, Optional<ProjectAccess>> accessByProjectId = new HashMap<>();
+        ShardSearchResponse.Builder response = ShardSearchResponse.newBuilder();
+        for (String text : request.getQueriesList()) {
+          SearchQuery query = SearchQuery.parse(text, principal.login());
+          LongPredicate projectFilter =
+              projectId ->
+                  accessByProjectId
+                      .computeIfAbsent(projectId, _ -> authorizer.findAccess(principal, projectId))
+                      .filter(access -> query.matchesProject(access.project()))
+                      .isPresent();
+          MatchCollector collector =
+              new MatchCollector(query.order(), request.getLimit(), projectFilter);
+          index.search(ReviewDocuments.createQuery(query, scope), collector);
+          // The index may be ahead of the first snapshot.
+          try (ShardHandle latest = cluster.readShardStale(request.getShardId())) {
+            response.addMatches(loadMatches(latest, collector));
+          }
+        }
+        return response.build();
+      });
+    }
+  }
+
+  private static ShardMatches loadMatches(ShardHandle shard, MatchCollector collector) {
+    ShardMatches.Builder matches =
+        ShardMatches.newBuilder().setTotalCount(collector.getTotalCount());
+    for (MatchCollector.Match match : collector.listFirstMatches()) {
+      ReviewView view = new ReviewView(shard.project(match.projectId()));
+      view.findReview(match.number())
+          .ifPresent(review ->
+              matches
+                  .addFirstMatchesBuilder()
+                  .setProjectId(match.projectId())
+                  .setSortKey(match.sortKey())
+                  .setReview(review.toByteString())
+                  .setActivity(view.getActivity(match.number()).toByteString())
+                  .addAllAttention(
+                      Lists.transform(
+                          view.listAttention(match.number()), Attention::toByteString)));
+    }
+    return matches.build();
+  }
+}
