@@ -3,6 +3,7 @@ package dev.legate.federation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.proto.HandoffPolicy;
 import java.time.Duration;
 import java.util.List;
@@ -100,7 +101,10 @@ public record FederationConfig(
             HandoffPolicy.Mode.ADAPTIVE, Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }
 
-  private static void checkAddress(String site, String node, String address) {
+  /** Throws {@link IllegalArgumentException} unless the names and the address are valid. */
+  public static void checkAddress(String site, String node, String address) {
+    NodeIdentity.checkName("site", site);
+    NodeIdentity.checkName("node", node);
     checkArgument(
         HostAndPort.fromString(address).hasPort(),
         "addresses.%s.%s must be host:port, but is \"%s\"",

@@ -1,0 +1,41 @@
+package dev.legate.core.policy;
+
+/**
+ * The rate at which a receiver lets one sending node deliver backlog. It grows while the receiver's
+ * own writes stay fast, and shrinks when they slow down.
+ *
+ * @param congestedRate the rate at the last congestion; growth is cautious from there on
+ */
+public record BacklogCredit(long bytesPerSecond, long congestedRate) {
+  /** What applying one record costs the receiver beyond its size. */
+  public static final int RECORD_COST_BYTES = 16 << 10;
+
+  /** A backlog must drain even if the receiver is slow for a reason of its own. */
+  static final long MINIMUM_RATE = 1 << 20;
+
+  static final long INITIAL_RATE = 4 << 20;
+
+  public static final BacklogCredit INITIAL = new BacklogCredit(INITIAL_RATE, Long.MAX_VALUE);
+
+  /** Bounds the queue that a sender can build up in a link that is slower than its credit. */
+  private static final double MAX_UNUSED_FACTOR = 1.5;
+
+  private static final double FAST_GROWTH_FACTOR = 1.3;
+  private static final double SLOW_GROWTH_FACTOR = 1.08;
+  private static final double DECREASE_FACTOR = 0.8;
+
+  /** Returns the credit for the next interval, given the rate that the sender achieved. */
+  public BacklogCredit advance(long achievedBytesPerSecond, boolean congested) {
+    if (achievedBytesPerSecond == 0) {
+      return INITIAL;
+    }
+    if (congested) {
+      long reducedRate = Math.max(MINIMUM_RATE, (long) (bytesPerSecond * DECREASE_FACTOR));
+      return new BacklogCredit(reducedRate, reducedRate);
+    }
+    double growthFactor = bytesPerSecond < congestedRate ? FAST_GROWTH_FACTOR : SLOW_GROWTH_FACTOR;
+    long usableRate = Math.max(INITIAL_RATE, (long) (achievedBytesPerSecond * MAX_UNUSED_FACTOR));
+    return new BacklogCredit(
+        Math.min(usableRate, (long) (bytesPerSecond * growthFactor)), congestedRate);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.legate.core.policy;
+
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.ReviewRate;
+import dev.legate.core.proto.SiteState;
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/**
+ * Decides how many review numbers a replica holds.
+ *
+ * @param fixedBlockSize zero sizes the reserve by the review rate; a positive value ignores it
+ */
+public record NumberReservations(int fixedBlockSize) {
+  /** The length of cut that the reserve lasts for at the peak rate. */
+  public static final int RESERVE_HOURS = 72;
+
+  /** Keeps one scripted burst from using up a project's short numbers. */
+  static final int MAX_RESERVE = 100_000;
+
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** Long enough that a weekend or a holiday does not shrink the next working day's reserve. */
+  private static final double PEAK_HALF_LIFE_HOURS = 14 * 24;
+
+  /** A refill overshoots, so that the next review does not cause another. */
+  private static final double REFILL_FACTOR = 1.25;
+
+  /** Returns {@code rate} with one more review, created at {@code timeMillis}. */
+  public static ReviewRate addReview(ReviewRate rate, long timeMillis) {
+    // A clock that stepped back counts in the current hour.
+    long hour = Math.max(timeMillis / HOUR_MILLIS, rate.getHour());
+    long elapsedHours = hour - rate.getHour();
+    ReviewRate.Builder updated = rate.toBuilder();
+    if (elapsedHours > 0) {
+      updated
+          .setHour(hour)
+          .setCountInHour(0)
+          .setCountInPreviousHour(elapsedHours == 1 ? rate.getCountInHour() : 0)
+          .setPeakPerHour(
+              rate.getPeakPerHour() * Math.pow(0.5, elapsedHours / PEAK_HALF_LIFE_HOURS));
+    }
+    int count = updated.getCountInHour() + 1;
+    double previousHourWeight = 1 - (double) (timeMillis % HOUR_MILLIS) / HOUR_MILLIS;
+    double slidingCount = count + updated.getCountInPreviousHour() * previousHourWeight;
+    return updated
+        .setCountInHour(count)
+        .setPeakPerHour(Math.max(updated.getPeakPerHour(), slidingCount))
+        .build();
+  }
+
+  /** Returns the count to top the reserve of {@code site} up to, or empty if it has enough. */
+  public OptionalInt planRefill(SiteState site, ReviewRate rate) {
+    int requiredCount =
+        fixedBlockSize > 0
+            ? Math.max(1, fixedBlockSize / 2)
+            : Math.clamp(
+                (long) Math.ceil(rate.getPeakPerHour() * RESERVE_HOURS),
+                ReviewNumbers.MINIMUM_RESERVE,
+                MAX_RESERVE);
+    if (ReviewNumbers.countReserved(site) >= requiredCount
+        && ReviewNumbers.countNumbers(site.getOverflowNumbers()) > 0) {
+      return OptionalInt.empty();
+    }
+    return OptionalInt.of(
+        fixedBlockSize > 0 ? fixedBlockSize : (int) (requiredCount * REFILL_FACTOR));
+  }
+}

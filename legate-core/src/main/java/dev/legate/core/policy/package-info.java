@@ -1,0 +1,2 @@
+/** Pure policies between sites: number reservations, creation scopes and backlog credits. */
+package dev.legate.core.policy;

@@ -1,0 +1,203 @@
+package dev.legate.federation;
+
+import com.google.common.base.Stopwatch;
+import com.google.protobuf.Message;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.federation.admin.DigestExchange;
+import dev.legate.federation.admin.SiteMembership;
+import dev.legate.federation.admin.SiteMonitor;
+import dev.legate.federation.admin.SiteRecovery;
+import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.link.CreditIssuer;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.placement.ActivityObserver;
+import dev.legate.federation.placement.LeaseDefaults;
+import dev.legate.federation.placement.PersonalScopes;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.ProjectWatcher;
+import dev.legate.federation.site.Tasks;
+import dev.legate.federation.stream.StreamReceiver;
+import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.federation.write.CommandRouter;
+import dev.legate.federation.write.ForwardReceiver;
+import dev.legate.federation.write.HandoffLimiter;
+import dev.legate.federation.write.LeaseSteps;
+import dev.legate.federation.write.ProjectInitializer;
+import dev.legate.federation.write.SiteCalls;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
+import java.util.List;
+
+/** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
+public final class FederationNode implements Federation, AutoCloseable {
+  private final Tasks tasks = new Tasks();
+  private final CreditIssuer credits = new CreditIssuer();
+  private final LocalSite site;
+  private final Links links;
+  private final StreamScheduler streams;
+  private final SiteCalls calls;
+  private final HandoffLimiter handoffs;
+  private final ProjectInitializer initializer;
+  private final CommandRouter router;
+  private final PersonalScopes personalScopes;
+  private final ActivityObserver activity;
+  private final LeaseDefaults leaseDefaults;
+  private final SiteMonitor monitor;
+  private final SiteVerifier verifier;
+  private final SiteRecovery recovery;
+  private final SiteMembership membership;
+
+  public FederationNode(
+      FederationConfig config, SiteCluster cluster, MeterRegistry meters, Clock clock) {
+    site = new LocalSite(cluster, config, clock, tasks);
+    links = new Links(site, credits, meters);
+    ProjectWatcher watcher = new ProjectWatcher(site);
+    SiteTransport transport = new SiteTransport(site, links);
+    streams = new StreamScheduler(site, links, transport, meters);
+    new StreamReceiver(site, watcher).registerMethods(transport);
+
+    calls = new SiteCalls(site, transport, streams, watcher);
+    handoffs = new HandoffLimiter(site, links, meters);
+    initializer = new ProjectInitializer(site, calls);
+    LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
+    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, meters);
+    new ForwardReceiver(site, router, handoffs).registerMethods(calls);
+
+    personalScopes = new PersonalScopes(site, links, router);
+    activity = new ActivityObserver(site, router, meters);
+    leaseDefaults = new LeaseDefaults(site, links, calls, router);
+
+    DigestExchange digests = new DigestExchange(site, transport);
+    monitor = new SiteMonitor(site, links, streams, meters);
+    verifier = new SiteVerifier(site, links, digests, meters);
+    recovery = new SiteRecovery(site, transport, digests, meters);
+    membership = new SiteMembership(site, links, recovery, initializer);
+
+    List.of(watcher, streams, handoffs, activity).forEach(cluster::addRecordListener);
+    cluster.addLeadershipListener((_, _) -> streams.startScans());
+  }
+
+  /** Starts the background work, after the cluster has started. */
+  public void start() {
+    links.start();
+    streams.start();
+    handoffs.start();
+    initializer.start();
+    activity.start();
+    leaseDefaults.start();
+    monitor.start();
+    verifier.start();
+    recovery.start();
+  }
+
+  @Override
+  public String site() {
+    return site.name();
+  }
+
+  @Override
+  public String primary() {
+    return site.topology().getPrimary();
+  }
+
+  @Override
+  public List<String> sites() {
+    return site.topology().listActiveSites();
+  }
+
+  @Override
+  public List<PeerState> peers() {
+    return site.topology().listPeers().stream().map(links::getState).toList();
+  }
+
+  @Override
+  public PeerState getLinkTo(String otherSite) {
+    return links.getState(otherSite);
+  }
+
+  @Override
+  public SiteStatus status() {
+    return monitor.getStatus();
+  }
+
+  @Override
+  public CommandResult execute(Command command) {
+    if (isSiteLocal(command)) {
+      return site.cluster()
+          .submit(command.toBuilder().setTimeMillis(site.clock().millis()).build());
+    }
+    try {
+      if (command.getObjects().getObjectsCount() + command.getObjects().getFilesCount() > 0) {
+        monitor.requireOutboxSpace();
+      }
+    } catch (RefusedException e) {
+      return CommandResult.newBuilder().setSite(site.name()).setRefusal(e.getRefusal()).build();
+    }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    CommandResult result = router.execute(command);
+    // The time of a forward or of a large pack says nothing about the load on this site.
+    if (result.getSequence() > 0
+        && result.getSite().equals(site.name())
+        && command.getObjects().getFilesCount() == 0) {
+      credits.recordWriteLatency(stopwatch.elapsed());
+    }
+    return result;
+  }
+
+  @Override
+  public void moveLease(long projectId, String scope, String newOwner) {
+    router.moveLease(projectId, scope, newOwner);
+  }
+
+  @Override
+  public void initializeProject(long projectId) {
+    initializer.initializeProject(projectId);
+  }
+
+  @Override
+  public void noteUserActivity(long projectId, String login) {
+    personalScopes.noteUserActivity(projectId, login);
+  }
+
+  @Override
+  public <Q extends Message, R extends Message> R call(
+      String callee, long projectId, SiteMethod<Q, R> method, Q request) {
+    return calls.call(callee, projectId, method, request);
+  }
+
+  @Override
+  public <Q extends Message, R extends Message> void register(
+      SiteMethod<Q, R> method, SiteMethod.Handler<Q, R> handler) {
+    calls.register(method, handler);
+  }
+
+  public LeaseDefaults leaseDefaults() {
+    return leaseDefaults;
+  }
+
+  public SiteVerifier verifier() {
+    return verifier;
+  }
+
+  public SiteRecovery recovery() {
+    return recovery;
+  }
+
+  public SiteMembership membership() {
+    return membership;
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+  }
+
+  /** The kinds that write no record of this site are numbered from {@code apply_record} on. */
+  private static boolean isSiteLocal(Command command) {
+    return command.getKindCase().getNumber() >= Command.APPLY_RECORD_FIELD_NUMBER;
+  }
+}

@@ -1,0 +1,217 @@
+package dev.legate.federation.admin;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.RefView;
+import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.DigestList;
+import dev.legate.federation.proto.DigestRequest;
+import dev.legate.federation.proto.ProjectDigest;
+import dev.legate.federation.site.LocalSite;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * Compares the position and hash of each stream with a peer, for many projects in one round trip.
+ * Each site stops the projects in which the other's digest proves a rollback.
+ */
+public final class DigestExchange {
+  static final int PROJECTS_PER_PAGE = 256;
+
+  private static final SiteMethod<DigestRequest, DigestList> EXCHANGE =
+      new SiteMethod<>("ExchangeDigests", DigestRequest.parser(), DigestList.parser());
+  private static final RpcMethod<DigestRequest, DigestList> DIGEST =
+      RpcMethod.unary(
+          "Federation/Digest", DigestRequest.getDefaultInstance(), DigestList.getDefaultInstance());
+
+  /** One project as a peer had it, and as this site had it afterwards. */
+  record DigestPair(ProjectDigest local, ProjectDigest remote) {
+    long getProjectId() {
+      return local.getProjectId();
+    }
+
+    /** Returns whether this site lacks records that it had acknowledged to the peer. */
+    boolean hasLostRecords() {
+      return !VersionVectors.covers(local.getApplied(), remote.getAcknowledged());
+    }
+
+    String getStreamFault() {
+      return local.getStreamFault().isEmpty() ? remote.getStreamFault() : local.getStreamFault();
+    }
+  }
+
+  private final LocalSite site;
+  private final SiteTransport transport;
+  private final ShardQueries<DigestRequest, DigestList> queries;
+
+  public DigestExchange(LocalSite site, SiteTransport transport) {
+    this.site = site;
+    this.transport = transport;
+    this.queries =
+        new ShardQueries<>(site, DIGEST, site.config().progressTimeout(), this::digestHeldProjects);
+    transport.register(
+        EXCHANGE,
+        SiteTransport.Callers.PEERS,
+        (sender, _, request) -> digestProjects(request.toBuilder().setPeer(sender).build()));
+  }
+
+  /** Returns the IDs above {@code afterId} of the catalog and of projects that hold data. */
+  LongStream streamProjectIds(long afterId) {
+    return LongStream.concat(
+        LongStream.of(CATALOG_ID).filter(id -> id > afterId),
+        site.catalog()
+            .streamProjectsById(Math.max(afterId, CATALOG_ID))
+            .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED)
+            .mapToLong(Project::getId));
+  }
+
+  /** Exchanges the digests of at most {@link #PROJECTS_PER_PAGE} projects. */
+  List<DigestPair> compare(String peer, List<Long> projectIds, boolean scanRefs) {
+    return exchange(peer, projectIds, scanRefs, false);
+  }
+
+  /** Like {@link #compare}, and makes the peer send every record that this site lacks. */
+  @CanIgnoreReturnValue
+  List<DigestPair> requestLostRecords(String peer, List<Long> projectIds) {
+    return exchange(peer, projectIds, false, true);
+  }
+
+  private List<DigestPair> exchange(
+      String peer, List<Long> projectIds, boolean scanRefs, boolean rewind) {
+    DigestRequest.Builder request = DigestRequest.newBuilder().setScanRefs(scanRefs);
+    projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
+    List<ProjectDigest> sent = digestProjects(request.build()).getDigestsList();
+    List<ProjectDigest> remote =
+        transport
+            .openRoute(peer, CATALOG_ID)
+            .sendBulk(
+                EXCHANGE, request.clearDigests().addAllDigests(sent).setRewind(rewind).build())
+            .getDigestsList();
+    List<ProjectDigest> local =
+        digestProjects(
+                request.setPeer(peer).clearRewind().clearDigests().addAllDigests(remote).build())
+            .getDigestsList();
+    return Streams.zip(local.stream(), remote.stream(), DigestPair::new).toList();
+  }
+
+  /** Returns this site's digests in the order of their project IDs. */
+  private DigestList digestProjects(DigestRequest request) {
+    ListMultimap<Integer, ProjectDigest> digestsByShard = groupByShard(request);
+    List<DigestList> responses =
+        queries.queryShards(
+            site.cluster().listShards().stream()
+                .filter(shard -> digestsByShard.containsKey(shard.shardId()))
+                .toList(),
+            shardIds -> {
+              DigestRequest.Builder part = request.toBuilder().clearDigests();
+              shardIds.forEach(shardId -> part.addAllDigests(digestsByShard.get(shardId)));
+              return part.build();
+            });
+    return DigestList.newBuilder()
+        .addAllDigests(
+            responses.stream()
+                .flatMap(response -> response.getDigestsList().stream())
+                .sorted(Comparator.comparingLong(ProjectDigest::getProjectId))
+                .toList())
+        .build();
+  }
+
+  private DigestList digestHeldProjects(DigestRequest request) {
+    DigestList.Builder response = DigestList.newBuilder();
+    Multimaps.asMap(groupByShard(request))
+        .forEach((shardId, peerDigests) -> {
+          if (!request.getPeer().isEmpty()) {
+            checkPeerDigests(shardId, request, peerDigests);
+          }
+          try (ShardHandle shard = site.cluster().readShard(shardId)) {
+            for (ProjectDigest digest : peerDigests) {
+              response.addDigests(computeDigest(shard.project(digest.getProjectId()), request));
+            }
+          }
+        });
+    return response.build();
+  }
+
+  /** Stops projects whose histories diverge, and requeues records that the peer has lost. */
+  private void checkPeerDigests(
+      int shardId, DigestRequest request, List<ProjectDigest> peerDigests) {
+    String peer = request.getPeer();
+    boolean recovering = site.isRecovering();
+    List<Command> commands = new ArrayList<>();
+    try (ShardHandle shard = site.cluster().readShard(shardId)) {
+      for (ProjectDigest digest : peerDigests) {
+        ProjectView view = shard.project(digest.getProjectId());
+        Acknowledge acknowledge =
+            Acknowledge.newBuilder()
+                .setPeer(peer)
+                .setApplied(digest.getApplied())
+                .setRecovering(recovering)
+                .setRewind(
+                    request.getRewind()
+                        && !VersionVectors.covers(
+                            digest.getApplied(), view.log().getOutbox(peer).getAcknowledged()))
+                .build();
+        if ((acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent())
+            && !site.isDeleted(view.projectId())) {
+          commands.add(site.newCommand(view.projectId()).setAcknowledge(acknowledge).build());
+        }
+      }
+    }
+    if (!commands.isEmpty()) {
+      site.cluster().submitAll(commands);
+    }
+  }
+
+  private ListMultimap<Integer, ProjectDigest> groupByShard(DigestRequest request) {
+    return Multimaps.index(
+        request.getDigestsList(), digest -> site.cluster().locate(digest.getProjectId()).shardId());
+  }
+
+  private static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {
+    LogState log = view.log().state();
+    return ProjectDigest.newBuilder()
+        .setProjectId(view.projectId())
+        .setApplied(log.getApplied())
+        .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
+        .setStreamFault(log.getStreamFault())
+        .setRefChecksum(
+            request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())
+        .build();
+  }
+
+  private static ByteString hashRefs(RefView refs) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    Predicate<RefState> addRef =
+        ref -> {
+          hasher
+              .putString(ref.getName() + " " + ref.getObjectId(), UTF_8)
+              .putLong(ref.getVersion());
+          return true;
+        };
+    refs.scan("", addRef);
+    refs.scanReviewRefs("", addRef);
+    return ByteString.copyFrom(hasher.hash().asBytes());
+  }
+}

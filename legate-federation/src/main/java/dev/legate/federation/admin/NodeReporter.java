@@ -1,0 +1,149 @@
+package dev.legate.federation.admin;
+
+import com.google.common.collect.Maps;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.core.stream.LogView;
+import dev.legate.federation.PeerState;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.proto.LinkReport;
+import dev.legate.federation.proto.LinkState;
+import dev.legate.federation.proto.NodeReport;
+import dev.legate.federation.proto.NodeReportOrBuilder;
+import dev.legate.federation.proto.OutboxTotals;
+import dev.legate.federation.proto.ReportRequest;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.stream.DeliveryMeters;
+import dev.legate.federation.stream.StreamScheduler;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Describes this node's links and outboxes, for the site's status and for metrics. */
+final class NodeReporter {
+  private static final Logger logger = LoggerFactory.getLogger(NodeReporter.class);
+
+  private final LocalSite site;
+  private final Links links;
+  private final StreamScheduler streams;
+  private final MeterRegistry meters;
+
+  /** Covers the shards that this node leads, so that a sum over nodes counts each shard once. */
+  private volatile NodeReport ledShards = NodeReport.getDefaultInstance();
+
+  NodeReporter(LocalSite site, Links links, StreamScheduler streams, MeterRegistry meters) {
+    this.site = site;
+    this.links = links;
+    this.streams = streams;
+    this.meters = meters;
+    Gauge.builder("legate.stream.stopped", () -> ledShards.getStreamFaultsCount()).register(meters);
+  }
+
+  NodeReport createReport(ReportRequest request) {
+    NodeReport.Builder report =
+        NodeReport.newBuilder().putAllStreamFaults(streams.listPeerFaults());
+    site.tasks()
+        .mapConcurrently(
+            request.getShardIdsList(), shardId -> describeShard(site.cluster().readShard(shardId)))
+        .forEach(shard -> addShard(report, shard));
+    for (PeerLink link : links.list()) {
+      PeerState state = link.getState();
+      DeliveryMeters delivery = streams.getMeters(link.peer());
+      report.putLinks(
+          link.peer(),
+          LinkReport.newBuilder()
+              .setState(
+                  LinkState.newBuilder()
+                      .setConnected(state.connected())
+                      .setSinceMillis(state.since().toEpochMilli()))
+              .setRecordsPerSecond(delivery.getRecordsPerSecond())
+              .setBytesPerSecond(delivery.getBytesPerSecond())
+              .setPendingBytes(getTotals(ledShards, link.peer()).getByteCount())
+              .build());
+    }
+    return report.build();
+  }
+
+  void measureLedShards() {
+    NodeReport.Builder report =
+        NodeReport.newBuilder().putAllStreamFaults(streams.listPeerFaults());
+    for (ShardLocation shard : site.cluster().listShards()) {
+      if (site.cluster().isLeader(shard.shardId())) {
+        addShard(report, describeShard(site.cluster().readShardStale(shard.shardId())));
+      }
+    }
+    Maps.difference(report.getStreamFaultsMap(), ledShards.getStreamFaultsMap())
+        .entriesOnlyOnLeft()
+        .forEach((projectId, fault) ->
+            logger.error("Replication of project {} is stopped: {}", projectId, fault));
+    ledShards = report.build();
+    for (String peer : site.topology().listPeers()) {
+      addGauge("legate.outbox.records", peer, OutboxTotals::getRecordCount);
+      addGauge("legate.outbox.bytes", peer, OutboxTotals::getByteCount);
+      addGauge("legate.outbox.lag.seconds", peer, totals -> totals.getLagMillis() / 1e3);
+    }
+  }
+
+  static OutboxTotals getTotals(NodeReportOrBuilder report, String peer) {
+    return report.getOutboxesOrDefault(peer, OutboxTotals.getDefaultInstance());
+  }
+
+  static OutboxTotals addTotals(OutboxTotals left, OutboxTotals right) {
+    return OutboxTotals.newBuilder()
+        .setRecordCount(left.getRecordCount() + right.getRecordCount())
+        .setByteCount(left.getByteCount() + right.getByteCount())
+        .setProjectCount(left.getProjectCount() + right.getProjectCount())
+        .setLagMillis(Math.max(left.getLagMillis(), right.getLagMillis()))
+        .build();
+  }
+
+  private static void addShard(NodeReport.Builder report, NodeReport shard) {
+    report.putAllStreamFaults(shard.getStreamFaultsMap());
+    shard
+        .getOutboxesMap()
+        .forEach(
+            (peer, totals) -> report.putOutboxes(peer, addTotals(getTotals(report, peer), totals)));
+  }
+
+  private NodeReport describeShard(ShardHandle shard) {
+    try (shard) {
+      NodeReport.Builder report = NodeReport.newBuilder();
+      for (long projectId : shard.view().listStoppedProjects()) {
+        report.putStreamFaults(projectId, shard.project(projectId).log().state().getStreamFault());
+      }
+      for (String peer : site.topology().listPeers()) {
+        shard.view().listPendingProjects(peer).stream()
+            .map(projectId -> describeOutbox(shard.project(projectId).log(), peer))
+            .reduce(NodeReporter::addTotals)
+            .ifPresent(totals -> report.putOutboxes(peer, totals));
+      }
+      return report.build();
+    }
+  }
+
+  private OutboxTotals describeOutbox(LogView log, String peer) {
+    OutboxState outbox = log.getOutbox(peer);
+    OutboxTotals.Builder totals =
+        OutboxTotals.newBuilder()
+            .setRecordCount(outbox.getPendingRecords())
+            .setByteCount(outbox.getPendingBytes())
+            .setProjectCount(1);
+    log.scanMissing(
+        outbox.getAcknowledged(),
+        oldest -> {
+          totals.setLagMillis(Math.max(0, site.clock().millis() - oldest.record().getTimeMillis()));
+          return false;
+        });
+    return totals.build();
+  }
+
+  private void addGauge(String name, String peer, Function<OutboxTotals, Number> value) {
+    Gauge.builder(name, () -> value.apply(getTotals(ledShards, peer)))
+        .tag("peer", peer)
+        .register(meters);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.legate.federation.admin;
+
+import com.google.protobuf.Message;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.site.LocalSite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Runs a query on nodes of this site, with one request for each node that it involves. */
+final class ShardQueries<Q extends Message, R extends Message> {
+  private final LocalSite site;
+  private final RpcMethod<Q, R> method;
+  private final Duration timeout;
+  private final Function<Q, R> handler;
+
+  ShardQueries(LocalSite site, RpcMethod<Q, R> method, Duration timeout, Function<Q, R> handler) {
+    this.site = site;
+    this.method = method;
+    this.timeout = timeout;
+    this.handler = handler;
+    site.cluster().rpcServer().register(method, (_, request) -> handler.apply(request));
+  }
+
+  /** Returns the node's response, or empty if it is down or cannot serve the request. */
+  Optional<R> queryNode(String nodeName, Q request, Duration nodeTimeout) {
+    try {
+      return Optional.of(
+          nodeName.equals(site.cluster().nodeName())
+              ? handler.apply(request)
+              : site.cluster()
+                  .getChannel(nodeName, "federation")
+                  .call(method, request, nodeTimeout));
+    } catch (RpcException | RefusedException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns responses that cover each of {@code shards} once, or refuses with UNAVAILABLE. */
+  List<R> queryShards(Collection<ShardLocation> shards, Function<List<Integer>, Q> createRequest) {
+    List<R> responses = new ArrayList<>();
+    List<ShardLocation> remaining = new ArrayList<>(shards);
+    Set<String> failedNodes = new HashSet<>();
+    while (!remaining.isEmpty()) {
+      Map<String, List<Integer>> shardIdsByNode =
+          remaining.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      shard -> selectNode(shard, failedNodes),
+                      Collectors.mapping(ShardLocation::shardId, Collectors.toList())));
+      List<Map.Entry<String, List<Integer>>> queries = List.copyOf(shardIdsByNode.entrySet());
+      List<Optional<R>> results =
+          site.tasks()
+              .mapConcurrently(
+                  queries,
+                  query ->
+                      queryNode(query.getKey(), createRequest.apply(query.getValue()), timeout));
+      for (int i = 0; i < queries.size(); i++) {
+        Map.Entry<String, List<Integer>> query = queries.get(i);
+        Optional<R> result = results.get(i);
+        if (result.isPresent()) {
+          responses.add(result.get());
+          remaining.removeIf(shard -> query.getValue().contains(shard.shardId()));
+        } else {
+          failedNodes.add(query.getKey());
+        }
+      }
+    }
+    return responses;
+  }
+
+  private String selectNode(ShardLocation shard, Set<String> failedNodes) {
+    List<String> nodes =
+        shard.nodes().stream().filter(node -> !failedNodes.contains(node)).toList();
+    if (nodes.isEmpty()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "shard %d of %s is unavailable".formatted(shard.shardId(), site.name()));
+    }
+    String self = site.cluster().nodeName();
+    return nodes.contains(self) ? self : nodes.getFirst();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.legate.federation.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.proto.SiteAddresses;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Topology;
+import dev.legate.federation.write.ProjectInitializer;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Adds and retires replicas. Both commit to the catalog only; {@link ProjectInitializer} then
+ * carries the change to every project.
+ */
+public final class SiteMembership {
+  private final LocalSite site;
+  private final Links links;
+  private final SiteRecovery recovery;
+  private final ProjectInitializer initializer;
+
+  public SiteMembership(
+      LocalSite site, Links links, SiteRecovery recovery, ProjectInitializer initializer) {
+    this.site = site;
+    this.links = links;
+    this.recovery = recovery;
+    this.initializer = initializer;
+  }
+
+  /** Returns all sites in the order of joining, including retired ones. */
+  public List<SiteState> listSites() {
+    site.cluster().syncCatalog();
+    return site.loadTopology().members();
+  }
+
+  /** Returns how many projects have yet to learn of the last change of sites. */
+  public long countOutdatedProjects() {
+    return initializer.countOutdatedProjects();
+  }
+
+  /** Adds a replica, or replaces the addresses of one that was added before. */
+  public void addSite(Actor actor, String name, Map<String, String> addressesByNode) {
+    Topology topology = requirePrimary();
+    requireValidAddresses(name, addressesByNode);
+    if (name.equals(site.name()) || topology.listRetiredSites().contains(name)) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS,
+          "%s names the primary or a retired site; choose another name".formatted(name));
+    }
+    SiteAddresses addresses =
+        SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
+    site.writeLocal(CATALOG_ID, LocalSite.put(Links.ADDRESSES_PREFIX + name, addresses));
+    if (!topology.listPeers().contains(name)) {
+      commitToCatalog(
+          site.newCommand(CATALOG_ID)
+              .setActor(actor)
+              .setJoinSites(topology.toJoinSites().toBuilder().addSites(name)));
+    }
+  }
+
+  /** Revokes a replica's leases and number blocks without its consent. This cannot be undone. */
+  public void retireSite(Actor actor, String name) {
+    Topology topology = requirePrimary();
+    if (topology.listRetiredSites().contains(name)) {
+      return;
+    }
+    if (!topology.listPeers().contains(name)) {
+      throw new RefusedException(Code.NOT_FOUND, "%s is not a replica".formatted(name));
+    }
+    if (site.isRecovering()) {
+      recovery.abandonPeer(name);
+    } else {
+      commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(name));
+    }
+  }
+
+  private void commitToCatalog(Command.Builder command) {
+    site.requireWritable();
+    requireAccepted(site.cluster().submit(command.build()));
+    site.tasks().start("follow the topology", links::followTopology);
+  }
+
+  private Topology requirePrimary() {
+    site.cluster().syncCatalog();
+    Topology topology = site.loadTopology();
+    if (!topology.isPrimary()) {
+      throw new RefusedException(
+          Code.INVALID, "sites are added and retired at the primary, " + topology.getPrimary());
+    }
+    return topology;
+  }
+
+  private void requireValidAddresses(String name, Map<String, String> addressesByNode) {
+    try {
+      NodeIdentity.checkName("site", name);
+      checkArgument(
+          !addressesByNode.isEmpty() || site.config().addresses().containsKey(name),
+          "site %s needs the address of at least one node",
+          name);
+      addressesByNode.forEach(
+          (node, address) -> FederationConfig.checkAddress(name, node, address));
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Code.INVALID, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.legate.federation.admin;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.google.common.collect.Iterables;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.PeerState;
+import dev.legate.federation.SiteStatus;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.proto.LinkReport;
+import dev.legate.federation.proto.LinkState;
+import dev.legate.federation.proto.NodeReport;
+import dev.legate.federation.proto.OutboxTotals;
+import dev.legate.federation.proto.ReportRequest;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.Topology;
+import dev.legate.federation.stream.StreamScheduler;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Combines the reports of all nodes into one view of the site's links and outboxes. */
+public final class SiteMonitor {
+  private static final RpcMethod<ReportRequest, NodeReport> REPORT =
+      RpcMethod.unary(
+          "Federation/Report", ReportRequest.getDefaultInstance(), NodeReport.getDefaultInstance());
+
+  private static final String LINK_PREFIX = "federation/link/";
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final LocalSite site;
+  private final Links links;
+  private final MeterRegistry meters;
+  private final NodeReporter reporter;
+  private final ShardQueries<ReportRequest, NodeReport> queries;
+  private volatile List<NodeReport> lastReports = List.of();
+
+  public SiteMonitor(LocalSite site, Links links, StreamScheduler streams, MeterRegistry meters) {
+    this.site = site;
+    this.links = links;
+    this.meters = meters;
+    this.reporter = new NodeReporter(site, links, streams, meters);
+    this.queries = new ShardQueries<>(site, REPORT, SHARD_TIMEOUT, reporter::createReport);
+  }
+
+  public void start() {
+    site.tasks().repeat("monitor the site", POLL_INTERVAL, this::pollNodes);
+  }
+
+  /** Counts every record that was acknowledged to a client before the call. */
+  public SiteStatus getStatus() {
+    List<NodeReport> shardReports =
+        queries.queryShards(
+            site.cluster().listShards(),
+            shardIds -> ReportRequest.newBuilder().addAllShardIds(shardIds).build());
+    List<NodeReport> nodeReports = queryNodes();
+    Map<Long, String> faults = new TreeMap<>();
+    Iterables.concat(nodeReports, shardReports)
+        .forEach(report -> faults.putAll(report.getStreamFaultsMap()));
+    Topology topology = site.loadTopology();
+    return new SiteStatus(
+        site.name(),
+        topology.isPrimary(),
+        site.isRecovering(),
+        topology.listPeers().stream()
+            .map(peer -> describePeer(peer, nodeReports, shardReports))
+            .toList(),
+        faults.entrySet().stream()
+            .map(fault -> new SiteStatus.StoppedStream(fault.getKey(), fault.getValue()))
+            .toList());
+  }
+
+  /** Refuses with OVERLOADED while the outbox for any peer is above its limit. */
+  public void requireOutboxSpace() {
+    long limitBytes = site.config().outboxLimitBytes();
+    for (String peer : site.topology().listPeers()) {
+      long pendingBytes =
+          streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum();
+      if (pendingBytes >= limitBytes) {
+        throw new RefusedException(
+            Code.OVERLOADED,
+            "%s holds %d MiB that %s has not received, and its limit is %d MiB; try again after the backlog has drained"
+                .formatted(site.name(), pendingBytes >> 20, peer, limitBytes >> 20));
+      }
+    }
+  }
+
+  private void pollNodes() {
+    reporter.measureLedShards();
+    lastReports = queryNodes();
+    for (PeerLink link : links.list()) {
+      String peer = link.peer();
+      LinkState state = updateLinkState(peer, lastReports);
+      if (!state.getConnected() && state.getSinceMillis() > 0) {
+        link.backdateDisconnection(Instant.ofEpochMilli(state.getSinceMillis()));
+      }
+      Gauge.builder("legate.outbox.remaining.seconds", () -> estimateRemainingSeconds(peer))
+          .description("Time to drain the whole site's outbox at the current rate")
+          .tag("peer", peer)
+          .register(meters);
+    }
+  }
+
+  private double estimateRemainingSeconds(String peer) {
+    long pendingBytes = streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum();
+    return pendingBytes == 0
+        ? 0
+        : pendingBytes
+            / streamLinks(lastReports, peer).mapToDouble(LinkReport::getBytesPerSecond).sum();
+  }
+
+  private SiteStatus.Peer describePeer(
+      String peer, List<NodeReport> nodeReports, List<NodeReport> shardReports) {
+    LinkState state = updateLinkState(peer, nodeReports);
+    OutboxTotals totals =
+        shardReports.stream()
+            .map(report -> NodeReporter.getTotals(report, peer))
+            .reduce(OutboxTotals.getDefaultInstance(), NodeReporter::addTotals);
+    PeerState local = links.getState(peer);
+    Instant since =
+        state.getSinceMillis() == 0 ? local.since() : Instant.ofEpochMilli(state.getSinceMillis());
+    return new SiteStatus.Peer(
+        new PeerState(peer, state.getConnected(), since, local.roundTripTime()),
+        totals.getRecordCount(),
+        totals.getByteCount(),
+        totals.getProjectCount(),
+        streamLinks(nodeReports, peer).mapToDouble(LinkReport::getRecordsPerSecond).sum(),
+        streamLinks(nodeReports, peer).mapToDouble(LinkReport::getBytesPerSecond).sum(),
+        Duration.ofMillis(totals.getLagMillis()));
+  }
+
+  /**
+   * The site's link state changes once all running nodes agree, so that a client that sees it gets
+   * the matching behavior from every node. It is stored, so the start of a cut survives restarts.
+   */
+  private LinkState updateLinkState(String peer, List<NodeReport> reports) {
+    LinkState stored =
+        Messages.readLocal(site.cluster().catalog(), LINK_PREFIX + peer, LinkState.parser());
+    List<LinkState> states = streamLinks(reports, peer).map(LinkReport::getState).toList();
+    if (states.isEmpty()
+        || states.stream().anyMatch(state -> state.getConnected() == stored.getConnected())) {
+      return stored;
+    }
+    LinkState agreed = Collections.max(states, Comparator.comparingLong(LinkState::getSinceMillis));
+    site.writeLocal(CATALOG_ID, LocalSite.put(LINK_PREFIX + peer, agreed));
+    return agreed;
+  }
+
+  private List<NodeReport> queryNodes() {
+    return site
+        .tasks()
+        .mapConcurrently(
+            site.cluster().listNodes(),
+            node ->
+                queries.queryNode(node.name(), ReportRequest.getDefaultInstance(), NODE_TIMEOUT))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Stream<LinkReport> streamLinks(List<NodeReport> reports, String peer) {
+    return reports.stream()
+        .map(report -> report.getLinksOrDefault(peer, LinkReport.getDefaultInstance()));
+  }
+}

@@ -1,0 +1,219 @@
+package dev.legate.federation.admin;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int32Value;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.admin.DigestExchange.DigestPair;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a site that was restored from a backup writable again. It takes an incarnation above any
+ * that a peer has seen, which fences the old one, and then waits for every record that its peers
+ * have. Each step can be repeated, so a crash only restarts the recovery.
+ */
+public final class SiteRecovery {
+  /** Stores the caller's incarnation if it is the highest so far, and returns the highest. */
+  private static final SiteMethod<Int32Value, Int32Value> ANNOUNCE_INCARNATION =
+      new SiteMethod<>("AnnounceIncarnation", Int32Value.parser(), Int32Value.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(SiteRecovery.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The value of the restore marker once the new incarnation is stored. */
+  private static final ByteString ADOPTED = ByteString.copyFromUtf8("adopted");
+
+  private static final ByteString ANNOUNCED = ByteString.copyFromUtf8("announced");
+  private static final String ABANDONED_PREFIX = "federation/abandoned/";
+
+  private final LocalSite site;
+  private final SiteTransport transport;
+  private final DigestExchange digests;
+  private volatile boolean recovering;
+
+  public SiteRecovery(
+      LocalSite site, SiteTransport transport, DigestExchange digests, MeterRegistry meters) {
+    this.site = site;
+    this.transport = transport;
+    this.digests = digests;
+    transport.register(
+        ANNOUNCE_INCARNATION,
+        SiteTransport.Callers.PEERS_OF_ANY_INCARNATION,
+        (peer, _, incarnation) -> storePeerIncarnation(peer, incarnation.getValue()));
+    Gauge.builder("legate.site.recovering", () -> recovering ? 1 : 0).register(meters);
+  }
+
+  public void start() {
+    site.tasks().repeat("recover after a restore", POLL_INTERVAL, this::recoverIfRestored);
+  }
+
+  /** Treats this site as restored, after its disks were rolled back by other means. */
+  public void announceRestore() {
+    if (!site.isRecovering()) {
+      site.writeLocal(
+          CATALOG_ID,
+          LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setValue(ANNOUNCED));
+    }
+  }
+
+  /** Lets a recovering primary finish without {@code peer}, which it then retires. */
+  void abandonPeer(String peer) {
+    site.writeLocal(CATALOG_ID, LocalSite.put(ABANDONED_PREFIX + peer, BoolValue.of(true)));
+  }
+
+  private void recoverIfRestored() {
+    recovering = site.isRecovering();
+    if (!recovering || !site.isCoordinator()) {
+      return;
+    }
+    List<String> peers = listRequiredPeers();
+    int incarnation = takeIncarnation(peers);
+    peers.forEach(peer -> announceIncarnation(peer, incarnation));
+    // The catalog names the projects and the sites that were added after the backup.
+    recoverProjects(peers, List.of(CATALOG_ID));
+    site.cluster().syncCatalog();
+    if (!peers.containsAll(listRequiredPeers())) {
+      return;
+    }
+    List<Long> projectIds = digests.streamProjectIds(-1).boxed().toList();
+    recoverProjects(listRequiredPeers(), projectIds);
+    // Discards the number blocks now, so that the primary grants new ones before the first review.
+    submitToAll(projectIds, command -> command.setAdoptIncarnation(true));
+    for (String peer : site.topology().listPeers()) {
+      if (isAbandoned(peer)) {
+        submitToAll(projectIds, command -> command.setRetireSite(peer));
+      }
+    }
+    site.writeLocal(
+        CATALOG_ID,
+        LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setExpectedValue(ADOPTED));
+    logger.info(
+        "Recovered {} projects; site {} accepts writes again", projectIds.size() - 1, site.name());
+  }
+
+  private List<String> listRequiredPeers() {
+    return site.loadTopology().listPeers().stream().filter(peer -> !isAbandoned(peer)).toList();
+  }
+
+  private boolean isAbandoned(String peer) {
+    return site.cluster().catalog().local().find(ABANDONED_PREFIX + peer).isPresent();
+  }
+
+  private int takeIncarnation(List<String> peers) {
+    ByteString marker =
+        site.cluster().syncCatalog().local().find(LocalSite.RESTORED_KEY).orElse(ADOPTED);
+    int highest = site.getIncarnation(site.name());
+    if (marker.equals(ADOPTED)) {
+      return highest;
+    }
+    for (String peer : peers) {
+      highest = Math.max(highest, announceIncarnation(peer, 0));
+    }
+    int incarnation = highest + 1;
+    site.writeLocal(
+        CATALOG_ID,
+        LocalSite.putIncarnation(site.name(), incarnation),
+        LocalMutation.newBuilder()
+            .setKey(LocalSite.RESTORED_KEY)
+            .setExpectedValue(marker)
+            .setValue(ADOPTED));
+    site.cluster().syncCatalog();
+    logger.info("Site {} is recovering as incarnation {} from {}", site.name(), incarnation, peers);
+    return incarnation;
+  }
+
+  @CanIgnoreReturnValue
+  private int announceIncarnation(String peer, int incarnation) {
+    return transport
+        .openRoute(peer, CATALOG_ID)
+        .send(ANNOUNCE_INCARNATION, Int32Value.of(incarnation))
+        .getValue();
+  }
+
+  private Int32Value storePeerIncarnation(String peer, int incarnation) {
+    site.cluster().syncCatalog();
+    int known = site.getIncarnation(peer);
+    if (incarnation > known) {
+      site.writeLocal(CATALOG_ID, LocalSite.putIncarnation(peer, incarnation));
+    }
+    return Int32Value.of(Math.max(known, incarnation));
+  }
+
+  private void recoverProjects(List<String> peers, List<Long> projectIds) {
+    // Projects that the handshake stopped get another chance; divergent ones stop again.
+    submitToAll(projectIds, command -> command.setClearStreamFault(true));
+    for (String peer : peers) {
+      // The first digest is the target. Later records cannot come from the fenced incarnation.
+      Map<Long, VersionVector> targets = new HashMap<>();
+      List<Long> remainingIds = requestRecords(peer, projectIds, targets);
+      while (!remainingIds.isEmpty()) {
+        Tasks.sleep(POLL_INTERVAL);
+        remainingIds = requestRecords(peer, remainingIds, targets);
+      }
+    }
+  }
+
+  /** Returns the projects that have yet to reach their target. */
+  private List<Long> requestRecords(
+      String peer, List<Long> projectIds, Map<Long, VersionVector> targets) {
+    List<Long> remainingIds = new ArrayList<>();
+    for (List<Long> page : Lists.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)) {
+      for (DigestPair pair : digests.requestLostRecords(peer, page)) {
+        VersionVector target =
+            targets.computeIfAbsent(pair.getProjectId(), _ -> pair.remote().getApplied());
+        if (VersionVectors.covers(pair.local().getApplied(), target)
+            || site.isDeleted(pair.getProjectId())) {
+          continue;
+        }
+        if (pair.getStreamFault().isEmpty()) {
+          remainingIds.add(pair.getProjectId());
+        } else {
+          // Marks the project as rolled back if its own records are missing, so it stays read-only.
+          submitToAll(
+              List.of(pair.getProjectId()),
+              command ->
+                  command.setAcknowledge(
+                      Acknowledge.newBuilder().setPeer(peer).setApplied(target)));
+        }
+      }
+    }
+    return remainingIds;
+  }
+
+  private void submitToAll(List<Long> projectIds, UnaryOperator<Command.Builder> setKind) {
+    for (List<Long> page : Lists.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)) {
+      List<Command> commands =
+          page.stream().map(id -> setKind.apply(site.newCommand(id)).build()).toList();
+      for (CommandResult result : site.cluster().submitAll(commands)) {
+        Code code = result.getRefusal().getCode();
+        if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
+          throw new RefusedException(result.getRefusal());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.legate.federation.admin;
+
+import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.PeerState;
+import dev.legate.federation.admin.DigestExchange.DigestPair;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.site.Deadline;
+import dev.legate.federation.site.LocalSite;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares all projects with a peer: after each reconnection, every hour, and on request. */
+public final class SiteVerifier {
+  private static final Logger logger = LoggerFactory.getLogger(SiteVerifier.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration HANDSHAKE_INTERVAL = Duration.ofHours(1);
+
+  /** The outcome of comparing one project. */
+  public enum Verdict {
+    /** Both sites have the same records and the same refs. */
+    EQUAL,
+    /** Records are on their way, so the refs cannot be compared now. */
+    IN_TRANSIT,
+    /** Both sites have the same records, but different refs. */
+    DIFFERENT,
+    /** The project's replication is stopped at one of the sites. */
+    STOPPED
+  }
+
+  /** The verdict on one project, with the stream fault if it is stopped. */
+  public record Result(long projectId, Verdict verdict, String streamFault) {}
+
+  /** A handshake that covered all projects while the link had been up since a certain time. */
+  private record Handshake(Instant connectedSince, Deadline expiry) {}
+
+  private final LocalSite site;
+  private final Links links;
+  private final DigestExchange digests;
+  private final Counter rollbackCounter;
+  private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
+  private final Set<Map.Entry<String, Long>> differentProjects = ConcurrentHashMap.newKeySet();
+
+  public SiteVerifier(LocalSite site, Links links, DigestExchange digests, MeterRegistry meters) {
+    this.site = site;
+    this.links = links;
+    this.digests = digests;
+    this.rollbackCounter = meters.counter("legate.verify.rollbacks");
+    Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
+  }
+
+  public void start() {
+    site.tasks().repeat("reconnection handshake", POLL_INTERVAL, this::runDueHandshakes);
+  }
+
+  /**
+   * Compares the stored refs of the next projects after {@code afterId}; -1 starts with the
+   * catalog. Returns an empty list after the last project.
+   */
+  public List<Result> verifyPage(String peer, long afterId) {
+    if (!site.loadTopology().listPeers().contains(peer)) {
+      throw new RefusedException(
+          Code.NOT_FOUND, "%s is not a peer of %s".formatted(peer, site.name()));
+    }
+    List<Long> projectIds =
+        digests.streamProjectIds(afterId).limit(DigestExchange.PROJECTS_PER_PAGE).boxed().toList();
+    return projectIds.isEmpty() ? List.of() : verifyProjects(peer, projectIds, true);
+  }
+
+  private void runDueHandshakes() {
+    if (!site.isCoordinator() || site.isRecovering() || site.isRetired()) {
+      return;
+    }
+    for (PeerLink link : links.list()) {
+      PeerState state = link.getState();
+      Handshake last = handshakesByPeer.get(link.peer());
+      if (state.connected()
+          && (last == null
+              || !last.connectedSince().equals(state.since())
+              || last.expiry().isExpired())) {
+        Iterators.partition(
+                digests.streamProjectIds(-1).iterator(), DigestExchange.PROJECTS_PER_PAGE)
+            .forEachRemaining(projectIds -> verifyProjects(link.peer(), projectIds, false));
+        handshakesByPeer.put(
+            link.peer(), new Handshake(state.since(), Deadline.after(HANDSHAKE_INTERVAL)));
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private List<Result> verifyProjects(String peer, List<Long> projectIds, boolean scanRefs) {
+    List<Result> results = new ArrayList<>();
+    List<Long> rolledBackIds = new ArrayList<>();
+    for (DigestPair pair : digests.compare(peer, projectIds, scanRefs)) {
+      long projectId = pair.getProjectId();
+      Verdict verdict = judge(pair);
+      results.add(new Result(projectId, verdict, pair.getStreamFault()));
+      if (verdict == Verdict.DIFFERENT && differentProjects.add(Map.entry(peer, projectId))) {
+        logger.error(
+            "Project {} has the same records as at site {}, but different refs", projectId, peer);
+      } else if (verdict == Verdict.EQUAL && scanRefs) {
+        differentProjects.remove(Map.entry(peer, projectId));
+      } else if (verdict == Verdict.IN_TRANSIT && pair.hasLostRecords()) {
+        rolledBackIds.add(projectId);
+      }
+    }
+    if (!rolledBackIds.isEmpty()) {
+      // None of this site's own delivered records is missing, so there is only one history.
+      logger.error(
+          "This site was rolled back and lost records of site {} in projects {}",
+          peer,
+          rolledBackIds);
+      rollbackCounter.increment(rolledBackIds.size());
+      digests.requestLostRecords(peer, rolledBackIds);
+    }
+    return results;
+  }
+
+  private static Verdict judge(DigestPair pair) {
+    if (!pair.getStreamFault().isEmpty()) {
+      return Verdict.STOPPED;
+    }
+    if (!pair.local().getApplied().equals(pair.remote().getApplied())) {
+      return Verdict.IN_TRANSIT;
+    }
+    return pair.local().getRefChecksum().equals(pair.remote().getRefChecksum())
+        ? Verdict.EQUAL
+        : Verdict.DIFFERENT;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.legate.federation.link;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.PeerState;
+import dev.legate.federation.proto.Heartbeat;
+import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.proto.SiteAddresses;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToDoubleFunction;
+
+/** Keeps one {@link PeerLink} for each peer in the topology, and answers peers' heartbeats. */
+public final class Links {
+  /** Followed by a site's name: the addresses that an administrator gave when adding it. */
+  public static final String ADDRESSES_PREFIX = "federation/addresses/";
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss 'UTC'", Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
+
+  private final LocalSite site;
+  private final CreditIssuer credits;
+  private final MeterRegistry meters;
+  private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
+
+  public Links(LocalSite site, CreditIssuer credits, MeterRegistry meters) {
+    this.site = site;
+    this.credits = credits;
+    this.meters = meters;
+    site.cluster().rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
+  }
+
+  public void start() {
+    // The configured links open before the catalog is readable, which takes an election.
+    for (String peer : site.topology().listPeers()) {
+      Map<String, String> addresses = site.config().addresses().get(peer);
+      if (addresses != null) {
+        openLink(peer, addresses);
+      }
+    }
+    Duration interval = site.config().heartbeatInterval();
+    site.tasks().repeat("follow the topology", interval, this::followTopology);
+    site.tasks().repeat("measure congestion", interval, credits::closeInterval);
+  }
+
+  /** Returns the links in the order in which their sites joined. */
+  public List<PeerLink> list() {
+    return site.topology().listPeers().stream().flatMap(peer -> findTo(peer).stream()).toList();
+  }
+
+  /** Returns the link through which this site reaches {@code destination}. */
+  public Optional<PeerLink> findTo(String destination) {
+    return Optional.ofNullable(linksByPeer.get(site.topology().getNextHop(destination)));
+  }
+
+  public PeerState getState(String destination) {
+    return findTo(destination)
+        .map(PeerLink::getState)
+        .orElseGet(() -> new PeerState(destination, false, site.clock().instant(), Duration.ZERO));
+  }
+
+  /** Returns the link towards {@code destination}, or refuses with SITE_DISCONNECTED. */
+  @CanIgnoreReturnValue
+  public PeerLink requireConnected(String destination) {
+    return findTo(destination)
+        .filter(PeerLink::awaitConnected)
+        .orElseThrow(() -> refuseDisconnected(destination, ""));
+  }
+
+  /** Returns the refusal of a write to {@code subject}, which may be empty, during a cut. */
+  public RefusedException refuseDisconnected(String owner, String subject) {
+    PeerState link = getState(owner);
+    String ownership = subject.isEmpty() ? "" : "%s is owned by %s, and ".formatted(subject, owner);
+    return new RefusedException(
+        Refusal.newBuilder()
+            .setCode(Code.SITE_DISCONNECTED)
+            .setMessage(
+                "%s%s has been disconnected from %s since %s"
+                    .formatted(
+                        ownership, site.name(), link.site(), TIME_FORMAT.format(link.since())))
+            .setOwner(owner)
+            .setSubject(subject)
+            .build());
+  }
+
+  /** Opens links to sites that joined, and closes those to sites that were retired. */
+  public void followTopology() {
+    updateLinks(site.cluster().catalog());
+    if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
+      site.markRetired();
+    }
+  }
+
+  private synchronized void updateLinks(ProjectView catalog) {
+    List<String> peers = site.loadTopology().listPeers();
+    for (PeerLink link : linksByPeer.values()) {
+      if (!peers.contains(link.peer())
+          || !link.addresses().equals(getAddresses(catalog, link.peer()))) {
+        linksByPeer.remove(link.peer());
+        link.close();
+      }
+    }
+    for (String peer : peers) {
+      if (!linksByPeer.containsKey(peer)) {
+        openLink(peer, getAddresses(catalog, peer));
+      }
+    }
+  }
+
+  private Map<String, String> getAddresses(ProjectView catalog, String peer) {
+    SiteAddresses added =
+        Messages.readLocal(catalog, ADDRESSES_PREFIX + peer, SiteAddresses.parser());
+    return site.config().addresses().getOrDefault(peer, added.getAddressesByNodeMap());
+  }
+
+  private void openLink(String peer, Map<String, String> addresses) {
+    PeerLink link = new PeerLink(site, peer, addresses);
+    linksByPeer.put(peer, link);
+    link.start();
+    addGauge("legate.link.connected", peer, current -> current.isConnected() ? 1 : 0);
+    addGauge(
+        "legate.link.round.trip.seconds",
+        peer,
+        current -> current.getState().roundTripTime().toNanos() / 1e9);
+    addGauge(
+        "legate.link.credit.bytes.per.second",
+        peer,
+        current -> (double) current.flowControl().getCreditBytesPerSecond());
+  }
+
+  private void addGauge(String name, String peer, ToDoubleFunction<PeerLink> value) {
+    Gauge.builder(name, () -> findTo(peer).map(value::applyAsDouble).orElse(Double.NaN))
+        .tag("peer", peer)
+        .register(meters);
+  }
+
+  private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) {
+    return HeartbeatReply.newBuilder()
+        .setReady(site.cluster().isReady() && site.tasks().isRunning())
+        .setCreditBytesPerSecond(credits.issueCredit(caller, heartbeat.getBacklogBytesPerSecond()))
+        .setRetired(site.topology().listRetiredSites().contains(caller.site()))
+        .build();
+  }
+}

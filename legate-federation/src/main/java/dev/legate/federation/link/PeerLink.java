@@ -1,0 +1,224 @@
+package dev.legate.federation.link;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.federation.PeerState;
+import dev.legate.federation.link.PeerNode.Contact;
+import dev.legate.federation.proto.Heartbeat;
+import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.site.Deadline;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's link to one other site, which is up while any node of that site answers. */
+public final class PeerLink {
+  static final RpcMethod<Heartbeat, HeartbeatReply> HEARTBEAT =
+      RpcMethod.unary(
+              "Federation/Heartbeat",
+              Heartbeat.getDefaultInstance(),
+              HeartbeatReply.getDefaultInstance())
+          .allowOtherSites();
+
+  private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
+  private static final int MAX_CACHED_ROUTE_COUNT = 50_000;
+
+  /** Several minutes of heartbeats: longer than most queues last, shorter than a route change. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 2000;
+
+  private final LocalSite site;
+  private final String peer;
+  private final Map<String, String> addresses;
+  private final List<PeerNode> nodes;
+  private final FlowControl flowControl;
+  private final Cache<Long, String> holdersByProject =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ROUTE_COUNT).build();
+  private final Queue<Duration> roundTripTimes = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
+  private final CountDownLatch firstContact = new CountDownLatch(1);
+  private final Deadline firstContactDeadline;
+  private Instant lastContactTime;
+  private volatile Deadline settlingDeadline;
+  private volatile PeerState state;
+  private volatile boolean closed;
+
+  PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
+    this.site = site;
+    this.peer = peer;
+    this.addresses = addresses;
+    this.nodes =
+        addresses.entrySet().stream()
+            .map(address ->
+                new PeerNode(
+                    site.cluster().rpcClient(),
+                    new NodeIdentity(peer, address.getKey()),
+                    HostAndPort.fromString(address.getValue()),
+                    site.config().bulkConnections()))
+            .toList();
+    this.flowControl = new FlowControl(site.config().throttleBacklog());
+    this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
+    this.settlingDeadline = firstContactDeadline;
+    this.lastContactTime = site.clock().instant();
+    this.state = new PeerState(peer, false, lastContactTime, Duration.ZERO);
+  }
+
+  public String peer() {
+    return peer;
+  }
+
+  public FlowControl flowControl() {
+    return flowControl;
+  }
+
+  public PeerState getState() {
+    return state;
+  }
+
+  public boolean isConnected() {
+    return state.connected();
+  }
+
+  /** Like {@link #isConnected}, but a node that has just started first waits for a heartbeat. */
+  public boolean awaitConnected() {
+    try {
+      return firstContact.await(firstContactDeadline.getRemainingNanos(), TimeUnit.NANOSECONDS)
+          && isConnected();
+    } catch (InterruptedException e) {
+      throw Tasks.propagateInterrupt(e);
+    }
+  }
+
+  /**
+   * Returns whether every node of the peer has had time to answer since the link came up. A backlog
+   * that started earlier would all go to the first node, and miss its partial files on the others.
+   */
+  public boolean isSettled() {
+    return isConnected()
+        && (settlingDeadline.isExpired() || nodes.stream().allMatch(PeerNode::isReady));
+  }
+
+  /** Adopts the start of a cut that began before this node did. */
+  public synchronized void backdateDisconnection(Instant since) {
+    if (firstContact.getCount() > 0) {
+      state = new PeerState(peer, false, since, Duration.ZERO);
+    }
+  }
+
+  Map<String, String> addresses() {
+    return addresses;
+  }
+
+  boolean reportsRetirement() {
+    return streamContacts().anyMatch(contact -> contact.reply().getRetired());
+  }
+
+  /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
+  Optional<PeerNode> selectNode(long projectId) {
+    String holder = holdersByProject.getIfPresent(projectId);
+    return nodes.stream()
+        .filter(PeerNode::isReachable)
+        .max(
+            Comparator.comparing(PeerNode::isReady)
+                .thenComparing(node -> node.name().equals(holder))
+                .thenComparingInt(node ->
+                    Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
+  }
+
+  void rememberHolder(long projectId, String nodeName) {
+    holdersByProject.put(projectId, nodeName);
+  }
+
+  void start() {
+    if (nodes.isEmpty()) {
+      logger.warn("Site {} is unreachable: federation.addresses.{} is not set", peer, peer);
+    }
+    for (PeerNode node : nodes) {
+      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node));
+    }
+  }
+
+  void close() {
+    closed = true;
+    nodes.forEach(PeerNode::markUnreachable);
+    updateState();
+  }
+
+  private void sendHeartbeats(PeerNode node) {
+    while (!closed && site.tasks().isRunning()) {
+      Deadline nextHeartbeat = Deadline.after(site.config().heartbeatInterval());
+      sendHeartbeat(node);
+      updateState();
+      Tasks.sleep(Duration.ofNanos(nextHeartbeat.getRemainingNanos()));
+    }
+  }
+
+  private void sendHeartbeat(PeerNode node) {
+    Heartbeat heartbeat =
+        Heartbeat.newBuilder()
+            .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
+            .build();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      HeartbeatReply reply =
+          node.controlChannel().call(HEARTBEAT, heartbeat, site.config().linkTimeout());
+      Contact contact = new Contact(reply, stopwatch.elapsed());
+      if (!node.isReachable()) {
+        // A request that raced with the start of the cut may have left a half-open connection.
+        node.dropDataConnections();
+      }
+      node.markReachable(contact);
+      recordContact(contact);
+    } catch (RpcException e) {
+      logger.debug("Heartbeat to node {} of site {} failed", node.name(), peer, e);
+      node.markUnreachable();
+    }
+  }
+
+  private synchronized void recordContact(Contact contact) {
+    lastContactTime = site.clock().instant();
+    roundTripTimes.add(contact.roundTripTime());
+    streamContacts()
+        .mapToLong(last -> last.reply().getCreditBytesPerSecond())
+        .average()
+        .ifPresent(
+            credit -> flowControl.applyCredit((long) credit, Collections.min(roundTripTimes)));
+  }
+
+  private synchronized void updateState() {
+    Optional<Duration> roundTripTime =
+        streamContacts().map(Contact::roundTripTime).min(Comparator.naturalOrder());
+    boolean connected = roundTripTime.isPresent() && !closed;
+    Instant since = state.since();
+    if (connected != state.connected()) {
+      since = lastContactTime;
+      settlingDeadline = Deadline.after(site.config().linkTimeout());
+      logger.info("The link to site {} is {}", peer, connected ? "up" : "down");
+    }
+    state = new PeerState(peer, connected, since, roundTripTime.orElse(Duration.ZERO));
+    if (connected) {
+      firstContact.countDown();
+    }
+  }
+
+  private Stream<Contact> streamContacts() {
+    return nodes.stream().flatMap(node -> node.findContact().stream());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.legate.federation.link;
+
+import com.google.protobuf.Message;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.proto.SiteRequest;
+import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+
+/**
+ * Sends one project's requests to one node of a peer, so that a record finds the files that were
+ * sent before it. Methods throw {@code RpcException} or the handler's {@code RefusedException}.
+ */
+public final class Route {
+  /** Larger requests would delay the small ones that share the live connection. */
+  private static final int MAX_LIVE_REQUEST_BYTES = 64 << 10;
+
+  private final LocalSite site;
+  private final PeerLink link;
+  private final PeerNode node;
+  private final long projectId;
+
+  Route(LocalSite site, PeerLink link, PeerNode node, long projectId) {
+    this.site = site;
+    this.link = link;
+    this.node = node;
+    this.projectId = projectId;
+  }
+
+  public PeerLink link() {
+    return link;
+  }
+
+  public long projectId() {
+    return projectId;
+  }
+
+  /** Sends a request whose latency matters. */
+  public <Q extends Message, R extends Message> R send(SiteMethod<Q, R> method, Q request) {
+    return exchange(method, request, request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES);
+  }
+
+  /** Sends a request over the next of the bulk connections. */
+  public <Q extends Message, R extends Message> R sendBulk(SiteMethod<Q, R> method, Q request) {
+    return exchange(method, request, true);
+  }
+
+  private <Q extends Message, R extends Message> R exchange(
+      SiteMethod<Q, R> method, Q request, boolean bulk) {
+    if (!node.isReachable()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "node %s of %s is unreachable".formatted(node.name(), link.peer()));
+    }
+    // Read first: once the request is sent, only its handler may throw a refusal.
+    int peerIncarnation = site.getIncarnation(link.peer());
+    SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
+    SiteResponse response =
+        node.selectChannel(bulk)
+            .call(SiteTransport.SEND, envelope, site.config().progressTimeout());
+    if (response.getIncarnation() < peerIncarnation) {
+      throw new OutcomeUnknownException(
+          "%s answered as its replaced incarnation %d"
+              .formatted(link.peer(), response.getIncarnation()));
+    }
+    if (!response.getNode().equals(node.name())) {
+      link.rememberHolder(projectId, response.getNode());
+    }
+    return Messages.parse(method.responseParser(), response.getBody());
+  }
+}

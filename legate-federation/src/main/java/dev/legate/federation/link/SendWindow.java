@@ -1,0 +1,134 @@
+package dev.legate.federation.link;
+
+import dev.legate.federation.site.Tasks;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Limits the rate of requests and the bytes in flight. Urgent flows go first, then the flow that
+ * has sent the least, so that a large project cannot delay small ones.
+ */
+public final class SendWindow {
+  /** A sequence of requests, such as one project's backlog. One thread sends at a time. */
+  public static final class Flow {
+    private volatile boolean urgent;
+    private final AtomicLong sentBytes = new AtomicLong();
+  }
+
+  /** Bytes in flight. Closed exactly once, when the request has ended. */
+  @FunctionalInterface
+  public interface Permit extends AutoCloseable {
+    Permit UNLIMITED = () -> {};
+
+    @Override
+    void close();
+  }
+
+  private record Waiter(Flow flow, boolean urgent, long sentBytes, long ticket, Condition turn) {}
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final NavigableSet<Waiter> queue =
+      new TreeSet<>(
+          Comparator.comparing((Waiter waiter) -> !waiter.urgent())
+              .thenComparingLong(Waiter::sentBytes)
+              .thenComparingLong(Waiter::ticket));
+  private final Map<Flow, Waiter> waitersByFlow = new HashMap<>();
+  private long bytesPerSecond;
+  private long windowBytes;
+  private long inFlightBytes;
+  private long nextTicket;
+  private long nextSendNanos = System.nanoTime();
+
+  SendWindow(long bytesPerSecond, long windowBytes) {
+    this.bytesPerSecond = bytesPerSecond;
+    this.windowBytes = windowBytes;
+  }
+
+  void setLimits(long bytesPerSecond, long windowBytes) {
+    update(() -> {
+      this.bytesPerSecond = bytesPerSecond;
+      this.windowBytes = windowBytes;
+    });
+  }
+
+  /** Changes the priority of {@code flow}, also for a request that is already waiting. */
+  void setUrgent(Flow flow, boolean urgent) {
+    if (flow.urgent == urgent) {
+      return;
+    }
+    update(() -> {
+      flow.urgent = urgent;
+      Waiter waiter = waitersByFlow.get(flow);
+      if (waiter != null) {
+        queue.remove(waiter);
+        enqueue(flow, waiter.turn());
+      }
+    });
+  }
+
+  /** Waits for the turn of {@code flow}. Every request in flight has a deadline, so this ends. */
+  Permit acquire(Flow flow, long byteCount) {
+    lock.lock();
+    try {
+      Condition turn = lock.newCondition();
+      enqueue(flow, turn);
+      while (true) {
+        long delayNanos = nextSendNanos - System.nanoTime();
+        // A request larger than the window goes alone.
+        boolean fits = inFlightBytes == 0 || byteCount <= windowBytes - inFlightBytes;
+        if (!queue.first().flow().equals(flow) || !fits) {
+          turn.await();
+        } else if (delayNanos > 0) {
+          long _ = turn.awaitNanos(delayNanos);
+        } else {
+          return admit(flow, byteCount);
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Tasks.propagateInterrupt(e);
+    } finally {
+      queue.remove(waitersByFlow.remove(flow));
+      signalFirstWaiter();
+      lock.unlock();
+    }
+  }
+
+  private Permit admit(Flow flow, long byteCount) {
+    // Up to this much unused time carries over, since timers fire late.
+    long earliestNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(20);
+    nextSendNanos =
+        Math.max(nextSendNanos, earliestNanos) + (long) (byteCount * 1e9 / bytesPerSecond);
+    inFlightBytes += byteCount;
+    flow.sentBytes.addAndGet(byteCount);
+    return () -> update(() -> inFlightBytes -= byteCount);
+  }
+
+  private void enqueue(Flow flow, Condition turn) {
+    Waiter waiter = new Waiter(flow, flow.urgent, flow.sentBytes.get(), nextTicket++, turn);
+    waitersByFlow.put(flow, waiter);
+    queue.add(waiter);
+  }
+
+  private void update(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+      signalFirstWaiter();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void signalFirstWaiter() {
+    if (!queue.isEmpty()) {
+      queue.first().turn().signal();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Connections to other sites: heartbeats, request routing and flow control. */
+package dev.legate.federation.link;

@@ -1,0 +1,143 @@
+package dev.legate.federation.placement;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import dev.legate.cluster.RecordListener;
+import dev.legate.core.ProjectView;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.policy.ActivityAnalysis;
+import dev.legate.core.policy.NumberReservations;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.CommandRouter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Refills review numbers and moves creation scopes at the primary. It analyzes only projects with
+ * new reviews or branches, and commits the refills of a shard in one Raft entry.
+ */
+public final class ActivityObserver implements RecordListener {
+  private static final Duration ANALYSIS_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_PROJECTS_PER_INTERVAL = 2000;
+
+  /** A scope that cannot move now is planned again when its next branch is created. */
+  private static final int MAX_CONCURRENT_MOVES = 512;
+
+  private record ChangedProject(int shardId, long position) {}
+
+  private final LocalSite site;
+  private final CommandRouter router;
+  private final NumberReservations reservations;
+  private final Counter refillCounter;
+  private final Counter overflowCounter;
+  private final Semaphore moveSlots = new Semaphore(MAX_CONCURRENT_MOVES);
+
+  /** Followers keep this too, so that a new leader continues without a scan. */
+  private final ConcurrentMap<Long, ChangedProject> changedProjects = new ConcurrentHashMap<>();
+
+  public ActivityObserver(LocalSite site, CommandRouter router, MeterRegistry meters) {
+    this.site = site;
+    this.router = router;
+    this.reservations = new NumberReservations(site.config().fixedNumberBlock());
+    this.refillCounter = meters.counter("legate.numbers.refills");
+    this.overflowCounter = meters.counter("legate.numbers.overflow");
+  }
+
+  public void start() {
+    site.tasks()
+        .repeat("analyze project activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
+  }
+
+  @Override
+  public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
+    for (LoggedRecord logged : records) {
+      if (!ActivityAnalysis.isRelevant(logged.record()) || projectId == CATALOG_ID) {
+        continue;
+      }
+      if (site.topology().isPrimary()) {
+        changedProjects.put(projectId, new ChangedProject(shardId, logged.position()));
+      }
+      if (site.cluster().isLeader(shardId) && logged.record().getOrigin().equals(site.name())) {
+        logged.record().getChangesList().stream()
+            .filter(change -> ReviewNumbers.isOverflow(change.getNumbers().getConsumed()))
+            .forEach(_ -> overflowCounter.increment());
+      }
+    }
+  }
+
+  private void analyzeChangedProjects() {
+    if (changedProjects.isEmpty() || site.isRecovering()) {
+      return;
+    }
+    changedProjects.entrySet().removeIf(entry -> isAnalyzed(entry.getKey(), entry.getValue()));
+    List<Command> commands =
+        changedProjects.entrySet().stream()
+            .filter(entry -> site.cluster().isLeader(entry.getValue().shardId()))
+            .limit(MAX_PROJECTS_PER_INTERVAL)
+            .flatMap(entry -> site.readStale(entry.getKey(), this::analyzeProject).stream())
+            .toList();
+    if (!commands.isEmpty()) {
+      site.cluster().submitAll(commands);
+    }
+  }
+
+  private boolean isAnalyzed(long projectId, ChangedProject changed) {
+    return !site.cluster().locate(projectId).nodes().contains(site.cluster().nodeName())
+        || (site.cluster().isLocal(projectId)
+            && site.readStale(
+                projectId,
+                view ->
+                    !view.exists()
+                        || ActivityAnalysis.readActivity(view).getPosition()
+                            >= changed.position()));
+  }
+
+  private List<Command> analyzeProject(ProjectView view) {
+    long projectId = view.projectId();
+    ActivityAnalysis analysis = new ActivityAnalysis(view);
+    List<Command> commands = new ArrayList<>();
+    for (ReserveNumbers refill : analysis.planRefills(reservations)) {
+      commands.add(site.newCommand(projectId).setReserveNumbers(refill).build());
+      refillCounter.increment();
+    }
+    commands.add(
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setLocalWrite(analysis.toLocalWrite())
+            .build());
+    FederationConfig.Leases leases = site.config().leases();
+    if (leases.adaptiveCreationScopes() && !site.topology().listPeers().isEmpty()) {
+      analysis
+          .planScopeMoves(site.clock().millis() - leases.minimumTenure().toMillis())
+          .forEach(move -> startMove(projectId, move));
+    }
+    return commands;
+  }
+
+  private void startMove(long projectId, Lease move) {
+    if (!moveSlots.tryAcquire()) {
+      return;
+    }
+    site.tasks()
+        .start(
+            "move creation scope " + move.getScope(),
+            () -> {
+              try {
+                router.moveLease(projectId, move.getScope(), move.getSite());
+              } finally {
+                moveSlots.release();
+              }
+            });
+  }
+}

@@ -1,0 +1,173 @@
+package dev.legate.federation.placement;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.proto.LeaseDefault;
+import dev.legate.federation.proto.LeaseDefaultList;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.write.CommandRouter;
+import dev.legate.federation.write.SiteCalls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.Repository;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owners that administrators chose for scopes in all projects of an organization. The primary
+ * applies each default once to each project, existing or new, so a later change in a project stays.
+ */
+public final class LeaseDefaults {
+  private static final SiteMethod<LeaseDefault, Empty> PUT =
+      new SiteMethod<>("PutLeaseDefault", LeaseDefault.parser(), Empty.parser());
+  private static final SiteMethod<Int64Value, LeaseDefaultList> LIST =
+      new SiteMethod<>("ListLeaseDefaults", Int64Value.parser(), LeaseDefaultList.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(LeaseDefaults.class);
+  private static final String KEY_PREFIX = "federation/lease-default/";
+  private static final Duration APPLY_INTERVAL = Duration.ofMillis(500);
+  private static final int PROJECTS_PER_BATCH = 128;
+  private static final Set<Code> TRANSIENT_CODES =
+      Sets.immutableEnumSet(Code.SITE_DISCONNECTED, Code.OVERLOADED, Code.UNAVAILABLE);
+
+  private final LocalSite site;
+  private final Links links;
+  private final SiteCalls calls;
+  private final CommandRouter router;
+
+  public LeaseDefaults(LocalSite site, Links links, SiteCalls calls, CommandRouter router) {
+    this.site = site;
+    this.links = links;
+    this.calls = calls;
+    this.router = router;
+    calls.register(PUT, (_, _, leaseDefault) -> putAtPrimary(leaseDefault));
+    calls.register(LIST, (_, _, organizationId) -> listAtPrimary(organizationId.getValue()));
+  }
+
+  public void start() {
+    site.tasks().repeat("apply lease defaults", APPLY_INTERVAL, this::applyDefaults);
+  }
+
+  /** Sets a default, or removes it if its site is empty. Removal changes no project. */
+  public void put(LeaseDefault leaseDefault) {
+    calls.call(site.topology().getPrimary(), CATALOG_ID, PUT, leaseDefault);
+  }
+
+  public List<LeaseDefault> list(long organizationId) {
+    return calls
+        .call(site.topology().getPrimary(), CATALOG_ID, LIST, Int64Value.of(organizationId))
+        .getDefaultsList();
+  }
+
+  private Empty putAtPrimary(LeaseDefault leaseDefault) {
+    String scope = leaseDefault.getScope();
+    if (!Scopes.isBranchScope(scope) || !Repository.isValidRefName(scope)) {
+      throw new RefusedException(
+          Code.INVALID, "scope \"%s\" is not refs/heads or refs/heads/PATH".formatted(scope));
+    }
+    LocalMutation.Builder mutation =
+        LocalSite.put(toKey(leaseDefault), leaseDefault.toBuilder().clearLastProjectId().build());
+    if (leaseDefault.getSite().isEmpty()) {
+      mutation.clearValue();
+    } else if (!site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
+      throw new RefusedException(
+          Code.NOT_FOUND, "site %s is unknown or retired".formatted(leaseDefault.getSite()));
+    }
+    site.writeLocal(CATALOG_ID, mutation);
+    return Empty.getDefaultInstance();
+  }
+
+  private LeaseDefaultList listAtPrimary(long organizationId) {
+    return LeaseDefaultList.newBuilder()
+        .addAllDefaults(
+            readDefaults(site.cluster().syncCatalog(), KEY_PREFIX + organizationId + "/"))
+        .build();
+  }
+
+  private void applyDefaults() {
+    if (!site.isCoordinator() || !site.topology().isPrimary()) {
+      return;
+    }
+    for (LeaseDefault leaseDefault : readDefaults(site.cluster().catalog(), KEY_PREFIX)) {
+      String owner = leaseDefault.getSite();
+      if (owner.equals(site.name()) || links.getState(owner).connected()) {
+        applyToNextProjects(leaseDefault);
+      }
+    }
+  }
+
+  private void applyToNextProjects(LeaseDefault leaseDefault) {
+    List<Project> projects =
+        site.catalog()
+            .streamProjectsById(leaseDefault.getLastProjectId())
+            .limit(PROJECTS_PER_BATCH)
+            .toList();
+    List<Project> ownedProjects =
+        projects.stream()
+            .filter(project -> project.getOwnerId() == leaseDefault.getOrganizationId())
+            .filter(project -> project.getLifecycle() == Project.Lifecycle.ACTIVE)
+            .toList();
+    if (projects.isEmpty()
+        || site.tasks()
+            .mapConcurrently(ownedProjects, project -> tryApply(leaseDefault, project))
+            .contains(false)) {
+      return;
+    }
+    LeaseDefault advanced =
+        leaseDefault.toBuilder().setLastProjectId(projects.getLast().getId()).build();
+    site.writeLocal(
+        CATALOG_ID,
+        LocalSite.put(toKey(leaseDefault), advanced).setExpectedValue(leaseDefault.toByteString()));
+  }
+
+  /** Returns false if a later attempt can succeed where this one failed. */
+  private boolean tryApply(LeaseDefault leaseDefault, Project project) {
+    LeasePin.Builder pin =
+        LeasePin.newBuilder()
+            .setScope(leaseDefault.getScope())
+            .setSite(leaseDefault.getPinned() ? leaseDefault.getSite() : "");
+    try {
+      router.moveLease(project.getId(), leaseDefault.getScope(), leaseDefault.getSite());
+      requireAccepted(
+          router.execute(
+              Command.newBuilder().setProjectId(project.getId()).setPinLease(pin).build()));
+    } catch (RefusedException e) {
+      if (TRANSIENT_CODES.contains(e.getCode())) {
+        return false;
+      }
+      logger.warn(
+          "The default owner of {} does not apply to {}/{}: {}",
+          leaseDefault.getScope(),
+          project.getOwnerLogin(),
+          project.getName(),
+          e.getMessage());
+    }
+    return true;
+  }
+
+  private static List<LeaseDefault> readDefaults(ProjectView catalog, String keyPrefix) {
+    return catalog.local().list(keyPrefix).values().stream()
+        .map(value -> Messages.parse(LeaseDefault.parser(), value))
+        .toList();
+  }
+
+  private static String toKey(LeaseDefault leaseDefault) {
+    return KEY_PREFIX + leaseDefault.getOrganizationId() + "/" + leaseDefault.getScope();
+  }
+}

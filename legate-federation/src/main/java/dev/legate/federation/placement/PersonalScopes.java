@@ -1,0 +1,120 @@
+package dev.legate.federation.placement;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.Int64Value;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.policy.CreationScopes;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.Tasks;
+import dev.legate.federation.write.CommandRouter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Moves a user's personal scopes in a project to the site where the user starts to work on it. */
+public final class PersonalScopes {
+  private static final String CLAIM_PREFIX = "federation/personal/";
+
+  /** A user who works at two sites moves the scopes at most this often from each. */
+  private static final Duration MIN_CLAIM_INTERVAL = Duration.ofHours(12);
+
+  private static final Duration RECHECK_INTERVAL = Duration.ofMinutes(10);
+  private static final int MAX_REMEMBERED_USER_COUNT = 100_000;
+  private static final int MAX_CONCURRENT_CLAIMS = 256;
+
+  private record ProjectUser(long projectId, String login) {}
+
+  private final LocalSite site;
+  private final Links links;
+  private final CommandRouter router;
+  private final Semaphore claimSlots = new Semaphore(MAX_CONCURRENT_CLAIMS);
+  private final Set<ProjectUser> recentlyChecked =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .maximumSize(MAX_REMEMBERED_USER_COUNT)
+              .expireAfterWrite(RECHECK_INTERVAL)
+              .<ProjectUser, Boolean>build()
+              .asMap());
+
+  public PersonalScopes(LocalSite site, Links links, CommandRouter router) {
+    this.site = site;
+    this.links = links;
+    this.router = router;
+  }
+
+  /** Starts a claim if one may be due. One that is skipped or fails recurs at the next activity. */
+  public void noteUserActivity(long projectId, String login) {
+    ProjectUser user = new ProjectUser(projectId, login);
+    if (recentlyChecked.contains(user)
+        || site.topology().listPeers().isEmpty()
+        || !isReachable(site.topology().getPrimary())
+        || !claimSlots.tryAcquire()) {
+      return;
+    }
+    recentlyChecked.add(user);
+    site.tasks()
+        .start(
+            "claim personal scopes",
+            () -> {
+              boolean finished = false;
+              try {
+                finished = tryClaim(user);
+              } finally {
+                claimSlots.release();
+                if (!finished) {
+                  recentlyChecked.remove(user);
+                }
+              }
+            });
+  }
+
+  private boolean tryClaim(ProjectUser user) {
+    long projectId = user.projectId();
+    if (!site.cluster().isLocal(projectId)) {
+      return false;
+    }
+    String key = CLAIM_PREFIX + user.login();
+    long nowMillis = site.clock().millis();
+    List<String> scopes;
+    try (ProjectHandle project = site.cluster().readStale(projectId)) {
+      ProjectView view = project.view();
+      long claimedAtMillis = Messages.readLocal(view, key, Int64Value.parser()).getValue();
+      scopes =
+          Scopes.listPersonalScopes(user.login()).stream()
+              .filter(scope -> isClaimable(view, scope))
+              .toList();
+      if (scopes.isEmpty() || nowMillis - claimedAtMillis < MIN_CLAIM_INTERVAL.toMillis()) {
+        return view.exists();
+      }
+      if (!scopes.stream().map(view.leases()::getOwner).allMatch(this::isReachable)) {
+        return false;
+      }
+    }
+    List<CompletableFuture<Void>> moves =
+        scopes.stream()
+            .map(scope ->
+                site.tasks().runAsync(() -> router.moveLease(projectId, scope, site.name())))
+            .toList();
+    moves.forEach(Tasks::await);
+    site.writeLocal(projectId, LocalSite.put(key, Int64Value.of(nowMillis)));
+    return true;
+  }
+
+  /** An inherited scope is claimed too, so that it stays here when {@code refs/heads} moves. */
+  private boolean isClaimable(ProjectView view, String scope) {
+    return view.leases().findRow(scope).filter(row -> row.getSite().equals(site.name())).isEmpty()
+        && view.refs().find(scope).isEmpty()
+        && CreationScopes.isMovable(view, scope, site.name());
+  }
+
+  private boolean isReachable(String otherSite) {
+    return otherSite.equals(site.name()) || links.getState(otherSite).connected();
+  }
+}

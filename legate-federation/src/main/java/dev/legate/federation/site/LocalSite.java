@@ -1,0 +1,194 @@
+package dev.legate.federation.site;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Int32Value;
+import com.google.protobuf.Message;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.federation.FederationConfig;
+import dev.legate.storage.ProjectObjects;
+import java.time.Clock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** The local cluster, with the durable facts about its place in the installation. */
+public final class LocalSite {
+  /** A restore from backup leaves this key, and the recovery that follows deletes it. */
+  public static final String RESTORED_KEY = "federation/restored";
+
+  private static final String RETIRED_KEY = "federation/retired";
+  private static final String INCARNATION_PREFIX = "federation/incarnation/";
+
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Clock clock;
+  private final Tasks tasks;
+  private volatile Topology topology;
+
+  public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock, Tasks tasks) {
+    this.cluster = cluster;
+    this.config = config;
+    this.clock = clock;
+    this.tasks = tasks;
+    this.topology = Topology.ofConfiguredSites(cluster.site(), config.sites());
+  }
+
+  public String name() {
+    return cluster.site();
+  }
+
+  public SiteCluster cluster() {
+    return cluster;
+  }
+
+  public FederationConfig config() {
+    return config;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  public Tasks tasks() {
+    return tasks;
+  }
+
+  /** Returns the last loaded topology. Never blocks, so heartbeats survive a lost quorum. */
+  public Topology topology() {
+    return topology;
+  }
+
+  @CanIgnoreReturnValue
+  public Topology loadTopology() {
+    ProjectView catalog = cluster.catalog();
+    synchronized (this) {
+      List<SiteState> members = catalog.state().getSitesList();
+      // A joining site replays the catalog from a time when it was not a member.
+      if (members.stream().anyMatch(member -> member.getName().equals(name()))) {
+        topology = new Topology(name(), members);
+      }
+      return topology;
+    }
+  }
+
+  /** Returns whether this node runs the work that a site does once. */
+  public boolean isCoordinator() {
+    return cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
+  }
+
+  public boolean isRecovering() {
+    return cluster.catalog().local().find(RESTORED_KEY).isPresent()
+        && cluster.syncCatalog().local().find(RESTORED_KEY).isPresent();
+  }
+
+  /** Returns the highest incarnation that {@code site} is known to have taken. */
+  public int getIncarnation(String site) {
+    ProjectView catalog = cluster.catalog();
+    return Math.max(
+        Messages.readLocal(catalog, INCARNATION_PREFIX + site, Int32Value.parser()).getValue(),
+        catalog.findSite(site).map(SiteState::getIncarnation).orElse(0));
+  }
+
+  public static LocalMutation.Builder putIncarnation(String site, int incarnation) {
+    return put(INCARNATION_PREFIX + site, Int32Value.of(incarnation));
+  }
+
+  /** Makes this site refuse writes for good, after the primary has reported its retirement. */
+  public void markRetired() {
+    if (!isRetired()) {
+      writeLocal(CATALOG_ID, put(RETIRED_KEY, BoolValue.of(true)));
+    }
+  }
+
+  public boolean isRetired() {
+    return cluster.catalog().local().find(RETIRED_KEY).isPresent();
+  }
+
+  /** Refuses unless this site may append to its own streams. */
+  public void requireWritable() {
+    if (isRecovering()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s was restored from a backup and is read-only until it has recovered its later records from %s"
+              .formatted(name(), String.join(", ", topology.listPeers())));
+    }
+    if (isRetired()) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "site %s was retired and is read-only; use %s".formatted(name(), topology.getPrimary()));
+    }
+  }
+
+  public CatalogView catalog() {
+    return new CatalogView(cluster.catalog());
+  }
+
+  public boolean isDeleted(long projectId) {
+    return catalog()
+        .findProject(projectId)
+        .filter(project -> project.getLifecycle() == Project.Lifecycle.DELETED)
+        .isPresent();
+  }
+
+  /** Returns a command with the inputs that the state machine may not read for itself. */
+  public Command.Builder newCommand(long projectId) {
+    return stamp(Command.newBuilder().setProjectId(projectId));
+  }
+
+  @CanIgnoreReturnValue
+  public Command.Builder stamp(Command.Builder command) {
+    if (command.getCatalogVersion() == 0) {
+      command.setCatalogVersion(catalog().getVersion());
+    }
+    return command.setTimeMillis(clock.millis()).setIncarnation(getIncarnation(name()));
+  }
+
+  /** Applies {@code reader} to what this node has applied of a project that it holds. */
+  public <T> T readStale(long projectId, Function<ProjectView, T> reader) {
+    if (projectId == CATALOG_ID && !cluster.isLocal(projectId)) {
+      return reader.apply(cluster.catalog());
+    }
+    try (ProjectHandle project = cluster.readStale(projectId)) {
+      return reader.apply(project.view());
+    }
+  }
+
+  /** Like {@link #readStale}, but sees every write acknowledged before the call. */
+  public <T> T read(long projectId, Function<ProjectView, T> reader) {
+    try (ProjectHandle project = cluster.read(projectId)) {
+      return reader.apply(project.view());
+    }
+  }
+
+  public ProjectObjects getObjects(long projectId) {
+    try (ProjectHandle project = cluster.readStale(projectId)) {
+      return project.objects();
+    }
+  }
+
+  public static LocalMutation.Builder put(String key, Message value) {
+    return LocalMutation.newBuilder().setKey(key).setValue(value.toByteString());
+  }
+
+  /** Commits site-local mutations atomically, or throws the refusal. */
+  public void writeLocal(long projectId, LocalMutation.Builder... mutations) {
+    LocalWrite.Builder write = LocalWrite.newBuilder();
+    Arrays.stream(mutations).forEach(write::addMutations);
+    requireAccepted(
+        cluster.submit(Command.newBuilder().setProjectId(projectId).setLocalWrite(write).build()));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.legate.federation.site;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.legate.core.ProjectView;
+import java.io.UncheckedIOException;
+
+/** Decodes messages that are nested as bytes. */
+public final class Messages {
+  private Messages() {}
+
+  public static <M> M parse(Parser<M> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the site-local value of {@code key}, or the default message if there is none. */
+  public static <M> M readLocal(ProjectView view, String key, Parser<M> parser) {
+    return parse(parser, view.local().find(key).orElse(ByteString.EMPTY));
+  }
+}

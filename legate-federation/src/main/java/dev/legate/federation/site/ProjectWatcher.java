@@ -1,0 +1,103 @@
+package dev.legate.federation.site;
+
+import com.google.common.collect.MapMaker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.RecordListener;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import java.lang.ref.Reference;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Lets threads wait until this node has applied certain records of a project. */
+public final class ProjectWatcher implements RecordListener {
+  /** Covers what no listener reports: a snapshot installation, or a link that went down. */
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final LocalSite site;
+
+  /** Weak values, so that a project without waiters costs no heap. */
+  private final ConcurrentMap<Long, CountDownLatch> nextCommits =
+      new MapMaker().weakValues().makeMap();
+
+  public ProjectWatcher(LocalSite site) {
+    this.site = site;
+  }
+
+  @Override
+  public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
+    CountDownLatch nextCommit = nextCommits.remove(projectId);
+    if (nextCommit != null) {
+      nextCommit.countDown();
+    }
+  }
+
+  /** Returns whether {@code condition} became true within {@code timeout}. */
+  @CanIgnoreReturnValue
+  public boolean awaitCondition(
+      long projectId, Duration timeout, Predicate<ProjectView> condition) {
+    Deadline deadline = Deadline.after(timeout);
+    while (true) {
+      CountDownLatch nextCommit =
+          nextCommits.computeIfAbsent(projectId, _ -> new CountDownLatch(1));
+      if (site.readStale(projectId, condition::test)) {
+        return true;
+      }
+      if (deadline.isExpired()) {
+        return false;
+      }
+      try {
+        boolean _ =
+            nextCommit.await(
+                Math.min(POLL_INTERVAL_NANOS, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException e) {
+        throw Tasks.propagateInterrupt(e);
+      } finally {
+        Reference.reachabilityFence(nextCommit);
+      }
+    }
+  }
+
+  /**
+   * Waits for all records of {@code target} for as long as they keep arriving.
+   *
+   * @return false if none arrived for the progress timeout, or if {@code connected} became false
+   */
+  @CanIgnoreReturnValue
+  public boolean awaitRecords(long projectId, VersionVector target, BooleanSupplier connected) {
+    long missingCount = countMissing(projectId, target);
+    while (missingCount > 0) {
+      long previousCount = missingCount;
+      awaitCondition(
+          projectId,
+          site.config().progressTimeout(),
+          view -> countMissing(view, target) < previousCount || !connected.getAsBoolean());
+      missingCount = countMissing(projectId, target);
+      if (missingCount >= previousCount) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns how many records of {@code target} this node has not applied. */
+  public long countMissing(long projectId, VersionVector target) {
+    return site.readStale(projectId, view -> countMissing(view, target));
+  }
+
+  private static long countMissing(ProjectView view, VersionVector target) {
+    VersionVector applied = view.log().getApplied();
+    return target.getHeadsMap().entrySet().stream()
+        .mapToLong(head ->
+            head.getValue().getSequence() - VersionVectors.getSequence(applied, head.getKey()))
+        .filter(count -> count > 0)
+        .sum();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.legate.federation.stream;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.proto.FileChunk;
+import dev.legate.federation.proto.FileProgress;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.FileStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+
+/**
+ * Sends one file in chunks, spread over the bulk connections. It starts at offset 0 without asking,
+ * which saves a round trip, and skips ahead when a reply shows that the receiver has more.
+ */
+public final class FileTransfer {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final LocalSite site;
+  private final Route route;
+  private final StoredFile file;
+  private final FileStore files;
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  /** The chunks in flight, plus one while more may follow. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  private FileTransfer(LocalSite site, Route route, StoredFile file) {
+    this.site = site;
+    this.route = route;
+    this.file = file;
+    this.files = site.getObjects(route.projectId()).files();
+  }
+
+  /**
+   * Returns once the last chunk of {@code files} is in flight.
+   *
+   * @param window blocks until a chunk of the given size may be sent
+   * @return completes when all files are durable on the receiving node
+   */
+  public static CompletableFuture<Void> sendAll(
+      LocalSite site, Route route, List<StoredFile> files, LongFunction<Permit> window) {
+    List<CompletableFuture<Void>> transfers = new ArrayList<>();
+    for (StoredFile file : files) {
+      FileTransfer transfer = new FileTransfer(site, route, file);
+      transfer.sendChunks(window);
+      transfers.add(transfer.completion);
+      if (transfer.completion.isCompletedExceptionally()) {
+        break;
+      }
+    }
+    return CompletableFuture.allOf(transfers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void sendChunks(LongFunction<Permit> window) {
+    long nextOffset = 0;
+    do {
+      Permit permit = window.apply(Math.min(CHUNK_BYTES, file.getSize() - nextOffset));
+      long offset = Math.max(nextOffset, receivedBytes.get());
+      int length = (int) Math.min(CHUNK_BYTES, file.getSize() - offset);
+      referenceCount.incrementAndGet();
+      site.tasks().start("send a file chunk", () -> sendChunk(offset, length, permit));
+      nextOffset = offset + length;
+    } while (nextOffset < file.getSize() && !completion.isDone());
+    releaseReference();
+  }
+
+  private void sendChunk(long offset, int length, Permit permit) {
+    try (permit) {
+      FileProgress progress = route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(offset, length));
+      receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
+      if (progress.getComplete()) {
+        completion.complete(null);
+      }
+    } catch (RuntimeException e) {
+      completion.completeExceptionally(e);
+    } finally {
+      releaseReference();
+    }
+  }
+
+  private FileChunk readChunk(long offset, int length) {
+    try (InputStream content = files.open(file, offset)) {
+      return FileChunk.newBuilder()
+          .setFile(file)
+          .setOffset(offset)
+          .setData(UnsafeByteOperations.unsafeWrap(content.readNBytes(length)))
+          .build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0 && !completion.isDone()) {
+      completion.completeExceptionally(
+          new RefusedException(
+              Code.UNAVAILABLE,
+              "%s did not store file %s".formatted(route.link().peer(), file.getSha256())));
+    }
+  }
+}

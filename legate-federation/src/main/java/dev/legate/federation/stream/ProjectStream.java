@@ -1,0 +1,333 @@
+package dev.legate.federation.stream;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.policy.BacklogCredit;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.link.FlowControl;
+import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Flow;
+import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.proto.Delivery;
+import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.MissingContent;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one project's outbox to one peer. One thread reads the log and starts deliveries without
+ * waiting for earlier ones, so the round trip time does not limit the rate.
+ */
+final class ProjectStream implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ProjectStream.class);
+  private static final int MAX_DELIVERIES_IN_FLIGHT = 32;
+
+  /** An older record is backlog, and needs the receiver's credit. */
+  private static final long MAX_LIVE_AGE_MILLIS = 5_000;
+
+  /** A larger record, such as an import, is backlog from the start. */
+  private static final long MAX_LIVE_BYTES = 64 << 20;
+
+  /** Replaces the payload of a record for which the peer lacked objects or files. */
+  private record Repair(long position, ObjectPayload payload) {}
+
+  private final StreamContext context;
+  private final LocalSite site;
+  private final FlowControl flowControl;
+  private final StreamKey key;
+  private final Flow flow = new Flow();
+  private final Semaphore events = new Semaphore(0);
+  private final AtomicLong urgentPosition = new AtomicLong();
+  private volatile @Nullable Repair repair;
+  private @Nullable SnapshotTransfer snapshot;
+
+  ProjectStream(StreamContext context, StreamKey key) {
+    this.context = context;
+    this.site = context.site();
+    this.flowControl = context.link().flowControl();
+    this.key = key;
+  }
+
+  /** Reports that the log has grown. */
+  void wake() {
+    events.release();
+  }
+
+  /** Sends the records up to {@code position} ahead of other projects' backlog. */
+  void expedite(long position) {
+    urgentPosition.accumulateAndGet(position, Math::max);
+    flowControl.setUrgent(flow, true);
+  }
+
+  /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */
+  boolean hasUnreadEvents() {
+    return events.availablePermits() > 0;
+  }
+
+  boolean hasPartialSnapshot() {
+    return snapshot != null;
+  }
+
+  /** Returns when the peer has every record or {@code active} is false. A failure is thrown. */
+  void deliverOutbox(BooleanSupplier active) {
+    Route route = context.transport().openRoute(key.peer(), key.projectId());
+    VersionVector acknowledged = context.acknowledgements().getAcknowledged(key);
+    if (needsSnapshot(acknowledged)) {
+      acknowledged = sendSnapshot(route);
+    }
+    close();
+    VersionVector sent = acknowledged;
+    Queue<CompletableFuture<Void>> deliveries = new ArrayDeque<>();
+    CompletableFuture<Void> filesSent = CompletableFuture.completedFuture(null);
+    while (true) {
+      events.drainPermits();
+      while (!deliveries.isEmpty() && deliveries.element().isDone()) {
+        Tasks.await(deliveries.remove());
+      }
+      Optional<Batch> next =
+          active.getAsBoolean() && deliveries.size() < MAX_DELIVERIES_IN_FLIGHT
+              ? readBatch(sent)
+              : Optional.empty();
+      if (next.isPresent()) {
+        Batch batch = next.get();
+        boolean live = isLive(batch);
+        flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
+        filesSent = CompletableFuture.allOf(filesSent, sendFiles(route, batch, live));
+        deliveries.add(startDelivery(route, batch, live, filesSent, acknowledged));
+        sent = batch.computeEnd();
+      } else if (deliveries.isEmpty()) {
+        return;
+      } else {
+        awaitEvent();
+      }
+    }
+  }
+
+  /** Discards a partly sent snapshot. */
+  @Override
+  public void close() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+      context.snapshotSlots().release();
+    }
+  }
+
+  private Optional<Batch> readBatch(VersionVector after) {
+    return site.readStale(
+        key.projectId(),
+        view ->
+            view.log().state().getStreamFault().isEmpty()
+                    && view.log().state().containsOutboxes(key.peer())
+                ? Batch.readNext(view.log(), after)
+                : Optional.empty());
+  }
+
+  /** The catalog never waits for credit, because deliveries that hold credit wait for it. */
+  private boolean isLive(Batch batch) {
+    return key.projectId() == CATALOG_ID
+        || (getAgeMillis(batch.records().getFirst()) < MAX_LIVE_AGE_MILLIS
+            && batch.countBytes() <= MAX_LIVE_BYTES);
+  }
+
+  private CompletableFuture<Void> sendFiles(Route route, Batch batch, boolean live) {
+    List<StoredFile> files =
+        site.readStale(
+            key.projectId(),
+            view ->
+                batch.records().stream()
+                    .filter(logged ->
+                        findRepair(logged).isPresent() || !wasForwardedByPeer(logged.record()))
+                    .flatMap(logged -> getPayload(view, logged).getFilesList().stream())
+                    .toList());
+    return FileTransfer.sendAll(
+        site, route, files, byteCount -> acquireChunkPermit(byteCount, live));
+  }
+
+  /** Returns whether the peer sent the record's files here, and so need not get them back. */
+  private boolean wasForwardedByPeer(ProjectRecord record) {
+    String writer = record.getWriterSite();
+    return !writer.equals(record.getOrigin())
+        && !writer.equals(site.name())
+        && site.topology().getNextHop(writer).equals(key.peer());
+  }
+
+  private Permit acquireChunkPermit(long byteCount, boolean live) {
+    Permit permit =
+        live
+            ? flowControl.acquireLive(flow, byteCount)
+            : flowControl.acquireBacklog(flow, byteCount);
+    context.meters().countBytes(byteCount);
+    return permit;
+  }
+
+  private CompletableFuture<Void> startDelivery(
+      Route route, Batch batch, boolean live, Future<Void> filesSent, VersionVector acknowledged) {
+    Permit permit = live ? Permit.UNLIMITED : flowControl.acquireBacklog(flow, computeCost(batch));
+    CompletableFuture<Void> completion =
+        site.tasks()
+            .runAsync(() -> {
+              DeliveryResult result;
+              try (permit) {
+                Tasks.await(filesSent);
+                Delivery delivery = readDelivery(batch);
+                context.meters().countBytes(delivery.getSerializedSize());
+                result =
+                    live
+                        ? route.send(StreamReceiver.DELIVER, delivery)
+                        : route.sendBulk(StreamReceiver.DELIVER, delivery);
+              }
+              handleResult(batch, result, acknowledged);
+            });
+    var _ = completion.whenComplete((_, _) -> wake());
+    return completion;
+  }
+
+  private long computeCost(Batch batch) {
+    return readDelivery(batch).getSerializedSize()
+        + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
+  }
+
+  private Delivery readDelivery(Batch batch) {
+    try (ProjectHandle project = site.cluster().readStale(key.projectId())) {
+      LogState log = project.view().log().state();
+      if (batch.records().getFirst().position() <= log.getPayloadTrimmedPosition()) {
+        // A trimmed payload reads as empty, and its record would arrive without its objects.
+        throw new RefusedException(Code.STREAM_GAP, "the log was trimmed during a delivery");
+      }
+      Delivery.Builder delivery =
+          Delivery.newBuilder().setAfter(batch.after()).setSenderApplied(log.getApplied());
+      for (LoggedRecord logged : batch.records()) {
+        delivery
+            .addRecordsBuilder()
+            .setEncodedRecord(logged.encoded())
+            .setObjects(getPayload(project.view(), logged));
+      }
+      return delivery.build();
+    }
+  }
+
+  /** Throws unless the peer applied the whole batch. */
+  private void handleResult(Batch batch, DeliveryResult result, VersionVector acknowledged) {
+    VersionVector applied = result.getApplied();
+    if (result.getRefusal().getCode() == Code.STREAM_GAP
+        && !VersionVectors.covers(applied, acknowledged)) {
+      logger.warn(
+          "Site {} lost acknowledged records of project {}; sending them again",
+          key.peer(),
+          key.projectId());
+      context.meters().countRewind();
+      context.acknowledgements().rewind(key, applied);
+    } else {
+      context.acknowledgements().add(key, applied);
+    }
+    for (LoggedRecord logged : batch.records()) {
+      if (VersionVectors.covers(applied, logged.record())) {
+        context.meters().countRecord(getAgeMillis(logged));
+      } else if (result.hasMissing()) {
+        prepareRepair(logged, result.getMissing());
+        throw new RefusedException(Code.STREAM_GAP, key.peer() + " lacks content of a record");
+      } else {
+        throw new RefusedException(result.getRefusal());
+      }
+    }
+  }
+
+  private void prepareRepair(LoggedRecord logged, MissingContent missing) {
+    ObjectPayload payload = site.readStale(key.projectId(), view -> getPayload(view, logged));
+    repair =
+        new Repair(
+            logged.position(),
+            Payloads.addClosure(site.getObjects(key.projectId()), payload, missing));
+  }
+
+  private ObjectPayload getPayload(ProjectView view, LoggedRecord logged) {
+    return findRepair(logged)
+        .map(Repair::payload)
+        .orElseGet(() -> view.log().getPayload(logged.position()));
+  }
+
+  private Optional<Repair> findRepair(LoggedRecord logged) {
+    return Optional.ofNullable(repair).filter(last -> last.position() == logged.position());
+  }
+
+  private boolean needsSnapshot(VersionVector peerApplied) {
+    return site.readStale(
+        key.projectId(),
+        view ->
+            view.log().state().containsOutboxes(key.peer())
+                && view.log().needsSnapshot(peerApplied));
+  }
+
+  /** Returns what the peer has applied afterwards. */
+  private VersionVector sendSnapshot(Route route) {
+    if (snapshot == null) {
+      snapshot = openSnapshot();
+    }
+    // Installation hides the project at the peer, so a lost acknowledgement must not repeat it.
+    Delivery probe = Delivery.newBuilder().setSenderApplied(snapshot.getApplied()).build();
+    DeliveryResult result = route.send(StreamReceiver.DELIVER, probe);
+    VersionVector applied = result.getApplied();
+    if (needsSnapshot(applied)) {
+      if (result.hasRefusal() || !VersionVectors.covers(snapshot.getApplied(), applied)) {
+        close();
+        throw new RefusedException(
+            Code.STREAM_GAP, key.peer() + " has records that the snapshot lacks");
+      }
+      snapshot.send(
+          route, byteCount -> acquireChunkPermit(byteCount, key.projectId() == CATALOG_ID));
+      applied = snapshot.getApplied();
+      logger.info("Sent a snapshot of project {} to site {}", key.projectId(), key.peer());
+    }
+    context.acknowledgements().add(key, applied);
+    return applied;
+  }
+
+  private SnapshotTransfer openSnapshot() {
+    acquire(context.snapshotSlots());
+    try {
+      return new SnapshotTransfer(site, key.projectId());
+    } catch (RuntimeException e) {
+      context.snapshotSlots().release();
+      throw e;
+    }
+  }
+
+  private long getAgeMillis(LoggedRecord logged) {
+    return site.clock().millis() - logged.record().getTimeMillis();
+  }
+
+  private void awaitEvent() {
+    acquire(events);
+  }
+
+  private static void acquire(Semaphore semaphore) {
+    try {
+      semaphore.acquire();
+    } catch (InterruptedException e) {
+      throw Tasks.propagateInterrupt(e);
+    }
+  }
+}

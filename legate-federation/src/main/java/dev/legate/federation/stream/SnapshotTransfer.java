@@ -1,0 +1,108 @@
+package dev.legate.federation.stream;
+
+import com.google.common.base.Suppliers;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.proto.SnapshotDelivery;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a project's state to a peer that lacks records which the log no longer has. It keeps its
+ * consistent view and its pack until it is closed, so it resumes after a failure.
+ */
+final class SnapshotTransfer implements AutoCloseable {
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** More than a chunk has LFS rows, so that the last chunk is left with no more than this. */
+  private static final int MAX_LFS_FILES_PER_CHUNK = 4096;
+
+  private final LocalSite site;
+  private final ProjectHandle project;
+  private final List<StoredFile> lfsFiles = new ArrayList<>();
+  private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
+  private @Nullable ProjectSnapshotChunk installedChunk;
+
+  SnapshotTransfer(LocalSite site, long projectId) {
+    this.site = site;
+    this.project = site.cluster().readStale(projectId);
+    project
+        .view()
+        .scanLfsObjects(object ->
+            lfsFiles.add(
+                StoredFile.newBuilder()
+                    .setKind(StoredFile.Kind.LFS)
+                    .setSha256(object.getSha256())
+                    .setSize(object.getSize())
+                    .build()));
+  }
+
+  VersionVector getApplied() {
+    return project.view().log().getApplied();
+  }
+
+  void send(Route route, LongFunction<Permit> window) {
+    while (installedChunk == null || !installedChunk.getLast()) {
+      ProjectSnapshotChunk chunk =
+          ProjectSnapshots.readChunk(project.view(), installedChunk, MAX_CHUNK_BYTES);
+      SnapshotDelivery delivery =
+          SnapshotDelivery.newBuilder().setChunk(chunk).setObjects(selectObjects(chunk)).build();
+      Tasks.await(FileTransfer.sendAll(site, route, delivery.getObjects().getFilesList(), window));
+      try (Permit _ = window.apply(delivery.getSerializedSize())) {
+        route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, delivery);
+        installedChunk = chunk;
+      } catch (RefusedException e) {
+        if (e.getCode() == Code.STREAM_GAP) {
+          // The chunks start again, but the files that the peer has are not sent again.
+          installedChunk = null;
+        }
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    project.close();
+  }
+
+  /** Git objects go with the chunk that makes the refs visible, so nothing can prune them first. */
+  private ObjectPayload.Builder selectObjects(ProjectSnapshotChunk chunk) {
+    int start = Math.min(chunk.getIndex() * MAX_LFS_FILES_PER_CHUNK, lfsFiles.size());
+    if (chunk.getLast()) {
+      return gitObjects.get().toBuilder().addAllFiles(lfsFiles.subList(start, lfsFiles.size()));
+    }
+    int end = Math.min(start + MAX_LFS_FILES_PER_CHUNK, lfsFiles.size());
+    return ObjectPayload.newBuilder().addAllFiles(lfsFiles.subList(start, end));
+  }
+
+  private ObjectPayload buildClosure() {
+    Set<ObjectId> tips = new LinkedHashSet<>();
+    Predicate<RefState> collector =
+        ref -> {
+          tips.add(ObjectId.fromString(ref.getObjectId()));
+          return true;
+        };
+    project.view().refs().scan("", collector);
+    project.view().refs().scanReviewRefs("", collector);
+    return Payloads.buildClosure(project.objects(), tips);
+  }
+}

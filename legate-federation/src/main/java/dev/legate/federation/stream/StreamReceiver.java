@@ -1,0 +1,245 @@
+package dev.legate.federation.stream;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.ApplyRecord;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.DeliveredRecord;
+import dev.legate.federation.proto.Delivery;
+import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.MissingContent;
+import dev.legate.federation.proto.SnapshotDelivery;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.ProjectWatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Applies what peers deliver, once its predecessors, catalog version and content are here. */
+public final class StreamReceiver {
+  static final SiteMethod<Delivery, DeliveryResult> DELIVER =
+      new SiteMethod<>("Deliver", Delivery.parser(), DeliveryResult.parser());
+  static final SiteMethod<SnapshotDelivery, Empty> INSTALL_SNAPSHOT =
+      new SiteMethod<>("InstallSnapshot", SnapshotDelivery.parser(), Empty.parser());
+
+  private record IncomingRecord(ProjectRecord record, ByteString encoded, ObjectPayload objects) {
+    static IncomingRecord decode(DeliveredRecord delivered) {
+      ByteString encoded = delivered.getEncodedRecord();
+      return new IncomingRecord(
+          Messages.parse(ProjectRecord.parser(), encoded), encoded, delivered.getObjects());
+    }
+
+    VersionVector addTo(VersionVector vector) {
+      StreamHead head = new LoggedRecord(0, record, encoded, 0).computeHead();
+      return VersionVectors.advance(vector, record.getOrigin(), head);
+    }
+  }
+
+  /** The records that can be applied now, and what the one after them lacks. */
+  private record Plan(
+      VersionVector received,
+      long pruneEpoch,
+      List<IncomingRecord> records,
+      Optional<MissingContent> missing) {}
+
+  private final LocalSite site;
+  private final ProjectWatcher watcher;
+
+  public StreamReceiver(LocalSite site, ProjectWatcher watcher) {
+    this.site = site;
+    this.watcher = watcher;
+  }
+
+  public void registerMethods(SiteTransport transport) {
+    FileReceiver files = new FileReceiver(site);
+    transport.register(
+        FileReceiver.SEND_CHUNK,
+        Callers.PEERS_AND_RETIRED_SITES,
+        (_, projectId, chunk) -> files.receiveChunk(projectId, chunk));
+    transport.register(DELIVER, Callers.PEERS_AND_RETIRED_SITES, this::receiveDelivery);
+    transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotChunk);
+  }
+
+  private DeliveryResult receiveDelivery(String sender, long projectId, Delivery delivery) {
+    if (!site.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId)) {
+      // The project was purged here before the sender stored its last acknowledgement.
+      return DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build();
+    }
+    List<IncomingRecord> records =
+        delivery.getRecordsList().stream().map(IncomingRecord::decode).toList();
+    try {
+      requireSameHistory(sender, projectId, delivery.getSenderApplied());
+      awaitPredecessors(projectId, delivery.getAfter());
+      awaitCatalog(projectId, records);
+      return records.isEmpty() ? readResult(projectId).build() : apply(sender, projectId, records);
+    } catch (RefusedException e) {
+      return readResult(projectId).setRefusal(e.getRefusal()).build();
+    }
+  }
+
+  /** Linearizable, because a sender takes a position that is too low for a rollback. */
+  private DeliveryResult.Builder readResult(long projectId) {
+    return DeliveryResult.newBuilder()
+        .setApplied(site.read(projectId, StreamReceiver::getReceived));
+  }
+
+  private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {
+    Acknowledge acknowledge =
+        Acknowledge.newBuilder()
+            .setPeer(sender)
+            .setApplied(senderApplied)
+            .setRecovering(site.isRecovering())
+            .build();
+    // This node may merely lag, so the state machine decides, and stops the project if it agrees.
+    if (site.readStale(projectId, view -> Divergence.find(view, acknowledge)).isPresent()) {
+      requireAccepted(
+          site.cluster().submit(site.newCommand(projectId).setAcknowledge(acknowledge).build()));
+    }
+  }
+
+  private void awaitPredecessors(long projectId, VersionVector after) {
+    Predicate<ProjectView> readyOrStopped =
+        view ->
+            VersionVectors.covers(getReceived(view), after)
+                || !view.log().state().getStreamFault().isEmpty();
+    if (!watcher.awaitCondition(projectId, getWaitTimeout(), readyOrStopped)) {
+      throw new RefusedException(Code.STREAM_GAP, "an earlier delivery did not arrive");
+    }
+  }
+
+  private void awaitCatalog(long projectId, List<IncomingRecord> records) {
+    long version =
+        records.stream()
+            .mapToLong(incoming -> incoming.record().getCatalogVersion())
+            .max()
+            .orElse(0);
+    if (projectId != CATALOG_ID
+        && site.catalog().getVersion() < version
+        && !watcher.awaitCondition(
+            CATALOG_ID, getWaitTimeout(), view -> new CatalogView(view).getVersion() >= version)) {
+      throw new RefusedException(
+          Code.STREAM_GAP, "catalog version %d did not arrive".formatted(version));
+    }
+  }
+
+  private DeliveryResult apply(String sender, long projectId, List<IncomingRecord> records) {
+    Plan plan = createPlan(site.cluster().readStale(projectId), records);
+    while (true) {
+      VersionVector applied = submit(sender, projectId, plan);
+      DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(applied);
+      if (plan.missing().isEmpty()) {
+        return result.build();
+      }
+      if (plan.records().isEmpty()) {
+        return result.setMissing(plan.missing().get()).build();
+      }
+      // The missing objects may have been inside a pack of the records just applied.
+      plan = createPlan(site.cluster().read(projectId), records);
+    }
+  }
+
+  private static Plan createPlan(ProjectHandle project, List<IncomingRecord> records) {
+    try (project) {
+      VersionVector received = getReceived(project.view());
+      long pruneEpoch = project.view().log().state().getPruneEpoch();
+      List<IncomingRecord> applicable = new ArrayList<>();
+      // Only within one origin's stream does a record apply strictly after its predecessors.
+      SetMultimap<String, ByteString> pendingIdsByOrigin = HashMultimap.create();
+      for (IncomingRecord incoming : records) {
+        if (VersionVectors.covers(received, incoming.record())) {
+          continue;
+        }
+        Set<ByteString> pendingIds = pendingIdsByOrigin.get(incoming.record().getOrigin());
+        Optional<MissingContent> missing =
+            Payloads.findMissing(project.objects(), incoming.objects(), pendingIds);
+        if (missing.isPresent()) {
+          return new Plan(received, pruneEpoch, applicable, missing);
+        }
+        applicable.add(incoming);
+        incoming.objects().getObjectsList().forEach(object -> pendingIds.add(object.getId()));
+      }
+      return new Plan(received, pruneEpoch, applicable, Optional.empty());
+    }
+  }
+
+  private VersionVector submit(String sender, long projectId, Plan plan) {
+    if (plan.records().isEmpty()) {
+      return plan.received();
+    }
+    ApplyRecord.Builder delivery =
+        ApplyRecord.newBuilder().setSender(sender).setRecovering(site.isRecovering());
+    Command template = site.newCommand(projectId).build();
+    VersionVector applied = plan.received();
+    List<Command> commands = new ArrayList<>();
+    for (IncomingRecord incoming : plan.records()) {
+      Command.Builder command =
+          template.toBuilder().setApplyRecord(delivery.setEncodedRecord(incoming.encoded()));
+      if (incoming.objects().getSerializedSize() > 0) {
+        command.setObjects(incoming.objects().toBuilder().setPruneEpoch(plan.pruneEpoch()));
+        site.cluster().replicateFiles(projectId, incoming.objects());
+      }
+      commands.add(command.build());
+      applied = incoming.addTo(applied);
+    }
+    site.cluster().submitAll(commands).forEach(RefusedException::requireAccepted);
+    return applied;
+  }
+
+  private Empty installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {
+    if (!sender.equals(site.topology().getPrimary()) && !site.isRecovering()) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "the primary accepts a snapshot only after it was restored");
+    }
+    Command.Builder command = site.newCommand(projectId).setInstallSnapshot(delivery.getChunk());
+    ObjectPayload objects = delivery.getObjects();
+    if (objects.getSerializedSize() > 0) {
+      if (Payloads.findMissing(site.getObjects(projectId), objects, Set.of()).isPresent()) {
+        throw new RefusedException(Code.UNAVAILABLE, "a file of the snapshot did not arrive");
+      }
+      site.cluster().replicateFiles(projectId, objects);
+      command.setObjects(objects);
+    }
+    requireAccepted(site.cluster().submit(command.build()));
+    return Empty.getDefaultInstance();
+  }
+
+  /** Returns the applied records, and those of retired sites that were rescued instead. */
+  private static VersionVector getReceived(ProjectView view) {
+    VersionVector received = view.log().getApplied();
+    for (SiteState member : view.state().getSitesList()) {
+      StreamHead rescued = StreamHead.newBuilder().setSequence(member.getRescuedSequence()).build();
+      received = VersionVectors.advance(received, member.getName(), rescued);
+    }
+    return received;
+  }
+
+  private Duration getWaitTimeout() {
+    return site.config().progressTimeout().dividedBy(3);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.legate.federation.write;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.collect.Sets;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.proto.ForwardResult;
+import dev.legate.federation.proto.MissingContent;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.stream.Payloads;
+import java.util.Optional;
+import java.util.Set;
+
+/** Evaluates the commands that other sites forward, and decides whether their leases follow. */
+public final class ForwardReceiver {
+  /** Everything else is either site-local or an administrator's act at the primary itself. */
+  private static final Set<Command.KindCase> FORWARDABLE_KINDS =
+      Sets.immutableEnumSet(
+          Command.KindCase.PUSH,
+          Command.KindCase.REVIEW,
+          Command.KindCase.CATALOG,
+          Command.KindCase.PROTECT,
+          Command.KindCase.UNPROTECT_PATTERN,
+          Command.KindCase.SET_CLOSED,
+          Command.KindCase.GRANT_LEASE,
+          Command.KindCase.RECALL_SCOPE,
+          Command.KindCase.PIN_LEASE,
+          Command.KindCase.RESERVE_NUMBERS,
+          Command.KindCase.SKIP_NUMBERS_THROUGH);
+
+  private final LocalSite site;
+  private final CommandRouter router;
+  private final HandoffLimiter handoffs;
+  private final StarvationGuard starvationGuard;
+  private final HandoffPolicy handoffPolicy;
+
+  public ForwardReceiver(LocalSite site, CommandRouter router, HandoffLimiter handoffs) {
+    this.site = site;
+    this.router = router;
+    this.handoffs = handoffs;
+    this.starvationGuard = new StarvationGuard(site, router);
+    FederationConfig.Leases leases = site.config().leases();
+    this.handoffPolicy =
+        HandoffPolicy.newBuilder()
+            .setMode(leases.handoff())
+            .setIdleMillis(leases.idleTime().toMillis())
+            .setMinimumTenureMillis(leases.minimumTenure().toMillis())
+            .build();
+  }
+
+  public void registerMethods(SiteCalls calls) {
+    calls.register(Forwarder.FORWARD, this::receiveCommand);
+  }
+
+  private ForwardResult receiveCommand(String sender, long projectId, Command received) {
+    if (!FORWARDABLE_KINDS.contains(received.getKindCase())) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "a %s command cannot be forwarded".formatted(received.getKindCase()));
+    }
+    // Only the primary forwards on behalf of another site.
+    String writer =
+        sender.equals(site.topology().getPrimary()) ? received.getForwarding().getSite() : sender;
+    Command.Builder command =
+        received.toBuilder()
+            .setProjectId(projectId)
+            .setForwarding(Forwarding.newBuilder().setSite(writer));
+    if (received.hasObjects()) {
+      try (ProjectHandle project = site.cluster().readStale(projectId)) {
+        command.getObjectsBuilder().setPruneEpoch(project.view().log().state().getPruneEpoch());
+        Optional<MissingContent> missing =
+            Payloads.findMissing(project.objects(), received.getObjects(), Set.of());
+        if (missing.isPresent()) {
+          return ForwardResult.newBuilder().setMissing(missing.get()).build();
+        }
+      }
+    }
+    CommandResult result =
+        received.hasPush() && !received.getPush().getImported()
+            ? executePush(sender, command)
+            : router.execute(command.build());
+    return ForwardResult.newBuilder().setAccepted(requireAccepted(result)).build();
+  }
+
+  private CommandResult executePush(String sender, Command.Builder push) {
+    if (handoffs.allowsHandoffWithReply(sender)) {
+      push.getForwardingBuilder().setHandoffPolicy(handoffPolicy);
+    }
+    Command command = push.build();
+    CommandResult result = router.execute(command);
+    if (handoffPolicy.getMode() == HandoffPolicy.Mode.ADAPTIVE) {
+      starvationGuard.observePush(command, result);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.legate.federation.write;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.proto.MembershipCursor;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps every project's list of sites equal to the catalog's. The two are in different shards, so a
+ * durable cursor walks the projects in the order of their IDs: it completes a creation that a crash
+ * interrupted, and starts over when a site joins or is retired.
+ */
+public final class ProjectInitializer {
+  private static final SiteMethod<Empty, Empty> INITIALIZE =
+      new SiteMethod<>("InitializeProject", Empty.parser(), Empty.parser());
+
+  private static final String CURSOR_KEY = "federation/membership-cursor";
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
+  private static final int PROJECTS_PER_BATCH = 250;
+
+  private final LocalSite site;
+  private final SiteCalls calls;
+
+  public ProjectInitializer(LocalSite site, SiteCalls calls) {
+    this.site = site;
+    this.calls = calls;
+    calls.register(INITIALIZE, (_, projectId, _) -> initializeAtPrimary(projectId));
+  }
+
+  public void start() {
+    site.tasks().repeat("apply the list of sites", SCAN_INTERVAL, this::advanceCursor);
+  }
+
+  public void initializeProject(long projectId) {
+    calls.call(site.topology().getPrimary(), projectId, INITIALIZE, Empty.getDefaultInstance());
+  }
+
+  /** Returns how many projects may not have the current list of sites. Zero at a replica. */
+  public long countOutdatedProjects() {
+    Topology topology = site.loadTopology();
+    return topology.isPrimary() ? streamOutdatedProjects(topology.toJoinSites()).count() : 0;
+  }
+
+  @CanIgnoreReturnValue
+  private Empty initializeAtPrimary(long projectId) {
+    site.cluster().syncCatalog();
+    site.requireWritable();
+    if (projectId != CATALOG_ID
+        && (site.catalog().findProject(projectId).isEmpty() || site.isDeleted(projectId))) {
+      throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
+    }
+    JoinSites sites = site.loadTopology().toJoinSites();
+    requireAccepted(site.cluster().submit(site.newCommand(projectId).setJoinSites(sites).build()));
+    return Empty.getDefaultInstance();
+  }
+
+  private void advanceCursor() {
+    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
+      return;
+    }
+    if (!site.cluster().catalog().exists()) {
+      initializeAtPrimary(CATALOG_ID);
+    }
+    Topology topology = site.loadTopology();
+    List<Project> projects =
+        streamOutdatedProjects(topology.toJoinSites()).limit(PROJECTS_PER_BATCH).toList();
+    if (projects.isEmpty()) {
+      return;
+    }
+    List<Command> commands =
+        projects.stream().flatMap(project -> createCommands(project, topology).stream()).toList();
+    for (CommandResult result : site.cluster().submitAll(commands)) {
+      Code code = result.getRefusal().getCode();
+      // Any other refusal is permanent, and must not hold up the remaining projects.
+      if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
+        return;
+      }
+    }
+    MembershipCursor cursor =
+        MembershipCursor.newBuilder()
+            .setSites(topology.toJoinSites())
+            .setLastProjectId(projects.getLast().getId())
+            .build();
+    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, cursor));
+  }
+
+  private Stream<Project> streamOutdatedProjects(JoinSites sites) {
+    MembershipCursor cursor =
+        Messages.readLocal(site.cluster().catalog(), CURSOR_KEY, MembershipCursor.parser());
+    return site.catalog()
+        .streamProjectsById(cursor.getSites().equals(sites) ? cursor.getLastProjectId() : 0);
+  }
+
+  private List<Command> createCommands(Project project, Topology topology) {
+    List<Command> commands = new ArrayList<>();
+    if (project.getLifecycle() == Project.Lifecycle.DELETED) {
+      return commands;
+    }
+    for (String retiredSite : topology.listRetiredSites()) {
+      commands.add(site.newCommand(project.getId()).setRetireSite(retiredSite).build());
+    }
+    // Joining would create the project again if it were purged meanwhile.
+    if (project.getLifecycle() != Project.Lifecycle.DELETING) {
+      commands.add(site.newCommand(project.getId()).setJoinSites(topology.toJoinSites()).build());
+    }
+    return commands;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.legate.federation.write;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Message;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.MethodTable;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.CallRequest;
+import dev.legate.federation.proto.CallResponse;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.ProjectWatcher;
+import dev.legate.federation.stream.StreamScheduler;
+import java.util.List;
+
+/**
+ * Calls between sites that are ordered with a project's streams: the callee first applies what the
+ * caller had applied, and the caller then applies what the callee had. The records travel beside
+ * the request and the reply, so the ordering adds no round trip.
+ */
+public final class SiteCalls {
+  static final SiteMethod<CallRequest, CallResponse> CALL =
+      new SiteMethod<>("Call", CallRequest.parser(), CallResponse.parser());
+
+  /** Hands a call to a node of the calling site that can follow the project's streams. */
+  private static final SiteMethod<CallRequest, BytesValue> START_CALL =
+      new SiteMethod<>("StartCall", CallRequest.parser(), BytesValue.parser());
+
+  private final LocalSite site;
+  private final SiteTransport transport;
+  private final StreamScheduler streams;
+  private final ProjectWatcher watcher;
+  private final MethodTable methods = new MethodTable();
+
+  public SiteCalls(
+      LocalSite site, SiteTransport transport, StreamScheduler streams, ProjectWatcher watcher) {
+    this.site = site;
+    this.transport = transport;
+    this.streams = streams;
+    this.watcher = watcher;
+    transport.register(CALL, Callers.PEERS, this::serveCall);
+    transport.register(
+        START_CALL,
+        Callers.LOCAL_NODES,
+        (_, projectId, request) -> BytesValue.of(runOrRelay(projectId, request)));
+  }
+
+  public <Q extends Message, R extends Message> void register(
+      SiteMethod<Q, R> method, SiteMethod.Handler<Q, R> handler) {
+    methods.register(method, handler);
+  }
+
+  /** See {@link dev.legate.federation.Federation#call}. */
+  @CanIgnoreReturnValue
+  public <Q extends Message, R extends Message> R call(
+      String callee, long projectId, SiteMethod<Q, R> method, Q request) {
+    BytesValue body =
+        transport.sendToLocalHolder(projectId, START_CALL, createRequest(callee, method, request));
+    return Messages.parse(method.responseParser(), body.getValue());
+  }
+
+  CallRequest createRequest(String callee, SiteMethod<?, ?> method, Message request) {
+    return CallRequest.newBuilder()
+        .setMethod(method.name())
+        .setBody(request.toByteString())
+        .setCaller(site.name())
+        .setCallee(callee)
+        .build();
+  }
+
+  OutgoingCall openCall(String callee, long projectId) {
+    return new OutgoingCall(site, transport, streams, watcher, callee, projectId);
+  }
+
+  private ByteString runOrRelay(long projectId, CallRequest request) {
+    if (request.getCallee().equals(site.name())) {
+      return methods.dispatch(
+          request.getMethod(), request.getCaller(), projectId, request.getBody());
+    }
+    OutgoingCall call = openCall(request.getCallee(), projectId);
+    CallResponse response = call.send(request, List.of());
+    call.awaitRecords(response.getApplied());
+    return response.getBody();
+  }
+
+  private CallResponse serveCall(String sender, long projectId, CallRequest request) {
+    if (site.topology().isPrimary() && !request.getCaller().equals(sender)) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s cannot call on behalf of %s".formatted(sender, request.getCaller()));
+    }
+    if (!watcher.awaitCondition(
+        projectId,
+        site.config().progressTimeout().dividedBy(4),
+        view -> VersionVectors.covers(view.log().getApplied(), request.getAfter()))) {
+      return CallResponse.newBuilder()
+          .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
+          .build();
+    }
+    CallResponse.Builder response = CallResponse.newBuilder();
+    try {
+      response.setBody(runOrRelay(projectId, request));
+    } catch (RefusedException e) {
+      response.setRefusal(e.getRefusal());
+    }
+    try {
+      LogState log = site.read(projectId, view -> view.log().state());
+      streams.expedite(projectId, sender, log);
+      return response.setApplied(log.getApplied()).build();
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException("the project became unavailable after the call", e);
+    }
+  }
+}
