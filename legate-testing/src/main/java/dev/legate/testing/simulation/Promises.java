@@ -34,6 +34,12 @@ final class Promises {
       RefState latest = checkHistoriesArePrefixes(sites, name);
       for (ProjectView owner : owners) {
         Violation.check(
+            latest.getVersion() == 0
+                || !RefNames.isBranch(name)
+                || owner.leases().findRow(name).isPresent(),
+            "%s has no lease row, so it would move with an enclosing scope",
+            name);
+        Violation.check(
             owner.refs().getState(name).getVersion() == latest.getVersion(),
             "P2: %s owns %s without its whole history",
             owner.site(),
