@@ -4,7 +4,7 @@ import { getFile } from "./diff.js";
 import { delegateEvent, findElement, findElements, requireType } from "./dom.js";
 import { discardSavedText } from "./editor.js";
 
-const LINE_NUMBER_SELECTOR = "[data-commentable] .number:not(.absent)";
+const LINE_NUMBER_SELECTOR = "[data-commentable] .number";
 
 /** @type {HTMLElement | null} The code cell where the current selection started. */
 let anchorCell = null;

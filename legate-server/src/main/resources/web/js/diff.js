@@ -15,9 +15,8 @@ export function getFile(element) {
   return requireType(element.closest(".file"), HTMLElement);
 }
 
-/** @param {Element} element an element in the placeholder of a file's body */
-async function loadFile(element) {
-  const body = requireType(element.closest(".file-body"), HTMLElement);
+/** @param {HTMLElement} body the placeholder of a file's lines */
+async function loadFile(body) {
   const sourceUrl = getFile(body).dataset.source ?? "";
   await reportFailure(body, async () => {
     const fragment = await fetchFragment(sourceUrl);
@@ -39,7 +38,6 @@ function setCollapsed(file, collapsed) {
 }
 
 observeVisibility(".file-body[data-lazy]", loadFile);
-delegateEvent("click", "[data-load-file]", loadFile);
 
 delegateEvent("click", "[data-toggle-file]", (button) =>
   setCollapsed(getFile(button), button.ariaExpanded === "true"),

@@ -1,11 +1,7 @@
 package dev.legate.server.diff;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -148,35 +144,6 @@ public final class DiffService {
       formatter.setBinaryFileThreshold(MAX_FILE_BYTES);
       formatter.format(range.base(), range.head());
     }
-  }
-
-  /**
-   * Returns a SHA-256 hash, in hexadecimal, of the paths, modes, edits and context lines of {@code
-   * range}, without line numbers. Equal IDs mean a trivial rebase. Unlike in {@code git patch-id},
-   * whitespace counts, because it can change behavior.
-   */
-  public String computePatchId(ObjectReader reader, CommitRange range) throws IOException {
-    Trees trees = parseTrees(reader, range);
-    TreeDiff diff = diffTrees(reader, trees);
-    Hasher hasher = Hashing.sha256().newHasher();
-    if (diff.truncated()) {
-      return hasher
-          .putString(ObjectId.toString(trees.base()) + trees.head().name(), UTF_8)
-          .hash()
-          .toString();
-    }
-    for (FileDiff file : diff.files()) {
-      FileChange change = file.change();
-      hasher.putString(change.oldPath() + '\0' + change.newPath() + '\0' + change.type(), UTF_8);
-      hasher.putInt(change.oldMode().getBits()).putInt(change.newMode().getBits());
-      hasher.putInt(file.edits().size());
-      if (file.content() == Content.TEXT) {
-        readText(reader, file).hashEdits(hasher);
-      } else {
-        hasher.putString(change.oldId().name() + change.newId().name(), UTF_8);
-      }
-    }
-    return hasher.hash().toString();
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.legate.server.diff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
 import dev.legate.server.diff.DiffLine.Kind;
 import dev.legate.server.diff.DiffLine.Span;
 import dev.legate.server.diff.DiffLine.Terminator;
@@ -75,29 +74,45 @@ public final class TextDiff {
             .sum();
   }
 
-  /** Returns the hunks around the author's edits and around each of {@code extraRows}. */
-  public List<Hunk> computeHunks(List<Integer> extraRows) {
-    List<RowRange> ranges = new ArrayList<>();
-    for (int index = 0; index < edits.size(); index++) {
+  /** Returns whether an edit by the author overlaps the rows {@code [fromRow, toRow)}. */
+  public boolean hasAuthoredEdit(int fromRow, int toRow) {
+    for (int index = findEditIndex(toRow - 1); index >= 0 && findEndRow(index) > fromRow; index--) {
       if (!edits.get(index).fromRebase()) {
-        ranges.add(addContext(editRows[index], findEndRow(index)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the hunks around the first {@code maxChangedRowCount} rows that the author changed, and
+   * around each of {@code extraRows}.
+   */
+  public List<Hunk> computeHunks(int maxChangedRowCount, List<Integer> extraRows) {
+    List<Hunk> ranges = new ArrayList<>();
+    int remainingCount = maxChangedRowCount;
+    for (int index = 0; index < edits.size() && remainingCount > 0; index++) {
+      if (!edits.get(index).fromRebase()) {
+        int count = Math.min(remainingCount, findEndRow(index) - editRows[index]);
+        ranges.add(addContext(editRows[index], editRows[index] + count));
+        remainingCount -= count;
       }
     }
     extraRows.stream()
         .filter(row -> row >= 0 && row < rowCount)
         .forEach(row -> ranges.add(addContext(row, row + 1)));
-    ranges.sort(Comparator.comparingInt(RowRange::start));
+    ranges.sort(Comparator.comparingInt(Hunk::startRow));
 
-    List<RowRange> merged = new ArrayList<>();
-    for (RowRange range : ranges) {
-      if (!merged.isEmpty() && range.start() <= merged.getLast().end()) {
-        RowRange previous = merged.removeLast();
-        merged.add(new RowRange(previous.start(), Math.max(previous.end(), range.end())));
+    List<Hunk> merged = new ArrayList<>();
+    for (Hunk range : ranges) {
+      if (!merged.isEmpty() && range.startRow() <= merged.getLast().endRow()) {
+        Hunk previous = merged.removeLast();
+        merged.add(new Hunk(previous.startRow(), Math.max(previous.endRow(), range.endRow())));
       } else {
         merged.add(range);
       }
     }
-    return merged.stream().map(this::createHunk).toList();
+    return merged;
   }
 
   /** Returns those of the rows {@code [fromRow, toRow)} that exist. */
@@ -106,8 +121,7 @@ public final class TextDiff {
     List<DiffLine> lines = new ArrayList<>();
     int row = Math.max(fromRow, 0);
     while (row < endRow) {
-      int found = Arrays.binarySearch(editRows, row);
-      int index = found >= 0 ? found : -found - 2;
+      int index = findEditIndex(row);
       if (index < 0) {
         lines.add(createContextLine(row, row));
         row++;
@@ -136,25 +150,6 @@ public final class TextDiff {
       formatter.format(editList, oldText, newText);
     }
     return output.toString(UTF_8);
-  }
-
-  /** Adds the exact bytes of each edit and of its context to {@code hasher}. */
-  void hashEdits(Hasher hasher) {
-    for (LineEdit edit : edits) {
-      hashLines(hasher, oldText, edit.oldStart() - CONTEXT_LINE_COUNT, edit.oldStart());
-      hashLines(hasher, oldText, edit.oldStart(), edit.oldEnd());
-      hashLines(hasher, newText, edit.newStart(), edit.newEnd());
-      hashLines(hasher, oldText, edit.oldEnd(), edit.oldEnd() + CONTEXT_LINE_COUNT);
-    }
-  }
-
-  private static void hashLines(Hasher hasher, RawText text, int start, int end) {
-    for (int index = Math.max(0, start); index < Math.min(end, text.size()); index++) {
-      ByteBuffer line = text.getRawString(index);
-      hasher.putInt(line.remaining()).putBytes(line);
-      hasher.putBoolean(findTerminator(text, index) == Terminator.NONE);
-    }
-    hasher.putInt(-1);
   }
 
   private void appendEdit(List<DiffLine> lines, LineEdit edit, int fromOffset, int toOffset) {
@@ -195,12 +190,9 @@ public final class TextDiff {
         fromRebase);
   }
 
-  private Hunk createHunk(RowRange range) {
-    List<DiffLine> lines = readRows(range.start(), range.end());
-    return new Hunk(range.start(), findHeading(lines.getFirst().newNumber() - 1), lines);
-  }
-
-  private String findHeading(int endIndex) {
+  /** Returns the nearest unindented line above {@code row}, as {@code git diff} does, or "". */
+  public String findHeading(int row) {
+    int endIndex = row < rowCount ? readRows(row, row + 1).getFirst().newNumber() - 1 : 0;
     for (int index = endIndex - 1; index >= Math.max(0, endIndex - MAX_HEADING_DISTANCE); index--) {
       ByteBuffer line = newText.getRawString(index);
       if (line.hasRemaining()
@@ -212,13 +204,19 @@ public final class TextDiff {
     return "";
   }
 
+  /** Returns the index of the last edit that starts at or before {@code row}, or -1. */
+  private int findEditIndex(int row) {
+    int found = Arrays.binarySearch(editRows, row);
+    return found >= 0 ? found : -found - 2;
+  }
+
   private int findEndRow(int editIndex) {
     LineEdit edit = edits.get(editIndex);
     return editRows[editIndex] + edit.deletedCount() + edit.addedCount();
   }
 
-  private RowRange addContext(int startRow, int endRow) {
-    return new RowRange(
+  private Hunk addContext(int startRow, int endRow) {
+    return new Hunk(
         Math.max(0, startRow - CONTEXT_LINE_COUNT),
         Math.min(rowCount, endRow + CONTEXT_LINE_COUNT));
   }
@@ -243,6 +241,4 @@ public final class TextDiff {
         ? Terminator.CRLF
         : Terminator.LF;
   }
-
-  private record RowRange(int start, int end) {}
 }

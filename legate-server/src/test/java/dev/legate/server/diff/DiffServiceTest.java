@@ -68,10 +68,17 @@ class DiffServiceTest {
   void addsHunkAroundExtraRow() throws IOException {
     TextDiff text = diffText(TEXT, TEXT.replace("line 2;", "changed"));
 
-    assertThat(text.computeHunks(List.of(text.findNewRow(30))))
-        .extracting(
-            hunk -> hunk.lines().getFirst().newNumber(), hunk -> hunk.lines().getLast().newNumber())
-        .containsExactly(tuple(1, 5), tuple(27, 33));
+    assertThat(text.computeHunks(100, List.of(text.findNewRow(30))))
+        .containsExactly(new Hunk(0, 6), new Hunk(27, 34));
+    assertThat(text.hasAuthoredEdit(6, 27)).isFalse();
+  }
+
+  @Test
+  void reportsEditsPastRowLimit() throws IOException {
+    TextDiff text = diffText("", TEXT);
+
+    assertThat(text.computeHunks(10, List.of())).containsExactly(new Hunk(0, 13));
+    assertThat(text.hasAuthoredEdit(13, 40)).isTrue();
   }
 
   @Property(tries = 200)
@@ -154,8 +161,9 @@ class DiffServiceTest {
   private List<String> listChangedLines(CommitRange first, CommitRange second) throws IOException {
     List<FileDiff> files = diffs.diffRevisions(reader, first, second).files();
     assertThat(files).hasSize(1);
-    return diffs.readText(reader, files.getFirst()).computeHunks(List.of()).stream()
-        .flatMap(hunk -> hunk.lines().stream())
+    TextDiff text = diffs.readText(reader, files.getFirst());
+    return text.computeHunks(100, List.of()).stream()
+        .flatMap(hunk -> text.readRows(hunk.startRow(), hunk.endRow()).stream())
         .filter(line -> line.kind() != Kind.CONTEXT)
         .map(DiffLine::text)
         .toList();

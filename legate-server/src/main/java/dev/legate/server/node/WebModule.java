@@ -1,0 +1,104 @@
+package dev.legate.server.node;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.browse.BrowseService;
+import dev.legate.server.catalog.CatalogModule;
+import dev.legate.server.config.NodeConfig;
+import dev.legate.server.diff.DiffService;
+import dev.legate.server.http.Routes;
+import dev.legate.server.review.ReviewServices;
+import dev.legate.server.web.account.CredentialPages;
+import dev.legate.server.web.account.SignInPages;
+import dev.legate.server.web.code.BranchPages;
+import dev.legate.server.web.code.CodeRoutes;
+import dev.legate.server.web.code.CommitPages;
+import dev.legate.server.web.code.TreePages;
+import dev.legate.server.web.diff.DiffPresenter;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.StaticAssets;
+import dev.legate.server.web.project.ProjectPages;
+import dev.legate.server.web.project.SettingsPages;
+import dev.legate.server.web.review.CommentActions;
+import dev.legate.server.web.review.ConversationPages;
+import dev.legate.server.web.review.FilePages;
+import dev.legate.server.web.review.ReviewActions;
+import dev.legate.server.web.review.ReviewDiffs;
+import dev.legate.server.web.review.SearchPages;
+import dev.legate.server.web.review.ThreadLoader;
+import dev.legate.server.web.review.ViewedFiles;
+import java.time.Clock;
+
+/** Wires the web pages to the services of the other modules. */
+final class WebModule {
+  private final NodeConfig config;
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final CatalogModule catalog;
+  private final ReviewModule reviews;
+  private final DiffService diffs;
+  private final Clock clock;
+  private final StaticAssets assets = new StaticAssets();
+  private final PageRenderer pages;
+  private final DiffPresenter presenter;
+
+  WebModule(
+      NodeConfig config,
+      SiteCluster cluster,
+      Federation federation,
+      CatalogModule catalog,
+      ReviewModule reviews,
+      DiffService diffs,
+      Clock clock) {
+    this.config = config;
+    this.cluster = cluster;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.reviews = reviews;
+    this.diffs = diffs;
+    this.clock = clock;
+    pages = new PageRenderer(federation, assets);
+    presenter = new DiffPresenter(diffs, pages);
+  }
+
+  void registerRoutes(Routes allRoutes) {
+    assets.registerRoutes(allRoutes);
+    Routes routes = allRoutes.forPages(pages::renderError);
+    registerCatalogPages(routes);
+    registerCodePages(new CodeRoutes(routes, cluster));
+    registerReviewPages(routes);
+  }
+
+  private void registerCatalogPages(Routes routes) {
+    new SignInPages(catalog.sessions(), config.catalog().oidc() != null, pages)
+        .registerRoutes(routes);
+    new CredentialPages(catalog.users(), clock, pages).registerRoutes(routes);
+    new ProjectPages(catalog.catalog(), catalog.projects(), pages).registerRoutes(routes);
+    new SettingsPages(catalog.catalog(), catalog.projects(), catalog.protection(), pages)
+        .registerRoutes(routes);
+  }
+
+  private void registerCodePages(CodeRoutes routes) {
+    BrowseService browse = new BrowseService();
+    new TreePages(browse, pages).registerRoutes(routes);
+    new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
+    new BranchPages(pages).registerRoutes(routes);
+  }
+
+  private void registerReviewPages(Routes routes) {
+    ReviewServices services = reviews.services();
+    ReviewDiffs reviewDiffs = new ReviewDiffs(services.ranges(), diffs);
+    ThreadLoader threads = new ThreadLoader(services.anchors(), services.ranges(), diffs);
+    new SearchPages(reviews.search(), pages).registerRoutes(routes);
+    new ConversationPages(services.store(), reviews.mergeChecker(), threads, pages)
+        .registerRoutes(routes);
+    new FilePages(
+            services.store(), reviewDiffs, threads, new ViewedFiles(federation), presenter, pages)
+        .registerRoutes(routes);
+    new CommentActions(services.store(), services.comments(), services.drafts(), reviewDiffs, pages)
+        .registerRoutes(routes);
+    new ReviewActions(
+            services.reviews(), services.users(), services.suggestions(), reviews.merges(), pages)
+        .registerRoutes(routes);
+  }
+}

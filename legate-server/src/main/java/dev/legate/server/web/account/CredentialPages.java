@@ -1,0 +1,96 @@
+package dev.legate.server.web.account;
+
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.TokenScope;
+import dev.legate.server.catalog.UserService;
+import dev.legate.server.catalog.UserService.TokenRequest;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+
+/** The signed-in user's access tokens and SSH keys. */
+public final class CredentialPages {
+  private static final String TOKENS_URL = "/settings/tokens";
+  private static final String KEYS_URL = "/settings/keys";
+
+  private final UserService users;
+  private final Clock clock;
+  private final PageRenderer pages;
+
+  public CredentialPages(UserService users, Clock clock, PageRenderer pages) {
+    this.users = users;
+    this.clock = clock;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    AccessRule rule = AccessRule.AUTHENTICATED;
+    routes.get(TOKENS_URL, rule, request -> showTokens(request, ""));
+    routes.post(TOKENS_URL, rule, this::createToken);
+    routes.post(TOKENS_URL + "/{id}/delete", rule, this::deleteToken);
+    routes.get(KEYS_URL, rule, this::showKeys);
+    routes.post(KEYS_URL, rule, this::addKey);
+    routes.post(KEYS_URL + "/{id}/delete", rule, this::deleteKey);
+  }
+
+  public static String describeScope(TokenScope scope) {
+    return switch (scope) {
+      case READ_REPO -> "Read your projects";
+      case REPO -> "Use all your permissions in projects";
+      case USER -> "Manage your tokens and keys";
+      case ADMIN_ORG -> "Manage your organizations";
+      case SITE_ADMIN -> "Administer the installation";
+    };
+  }
+
+  private void showTokens(RequestContext request, String newSecret) {
+    Principal user = request.principal();
+    pages.render(
+        request,
+        "account/tokens",
+        Map.of("tokens", users.listTokens(user, user.id()), "newSecret", newSecret));
+  }
+
+  private void createToken(RequestContext request) {
+    Form form = Form.fromBody(request);
+    if (!form.has("scope")) {
+      throw HttpError.invalid("Select at least one scope.");
+    }
+    Principal user = request.principal();
+    Instant expiresAt = clock.instant().plus(Duration.ofDays(form.getInt("lifetime_days")));
+    TokenRequest token = new TokenRequest(form.getTrimmed("note"), form.getAll("scope"), expiresAt);
+    // The secret is stored nowhere, so it cannot be shown after a redirect.
+    showTokens(request, users.createToken(user, user.id(), token, request.requestId()).secret());
+  }
+
+  private void deleteToken(RequestContext request) {
+    Principal user = request.principal();
+    users.deleteToken(user, user.id(), request.pathParamAsLong("id"), request.requestId());
+    pages.redirect(request, TOKENS_URL);
+  }
+
+  private void showKeys(RequestContext request) {
+    Principal user = request.principal();
+    pages.render(request, "account/keys", Map.of("keys", users.listSshKeys(user, user.id())));
+  }
+
+  private void addKey(RequestContext request) {
+    Form form = Form.fromBody(request);
+    users.addSshKey(
+        request.principal(), form.getTrimmed("title"), form.getText("key"), request.requestId());
+    pages.redirect(request, KEYS_URL);
+  }
+
+  private void deleteKey(RequestContext request) {
+    Principal user = request.principal();
+    users.deleteSshKey(user, user.id(), request.pathParamAsLong("id"), request.requestId());
+    pages.redirect(request, KEYS_URL);
+  }
+}

@@ -1,0 +1,2 @@
+/** Pages for operators: sites, leases and the audit log. */
+package dev.legate.server.web.admin;

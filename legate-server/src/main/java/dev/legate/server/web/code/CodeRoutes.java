@@ -1,0 +1,40 @@
+package dev.legate.server.web.code;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.ProjectView;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.browse.HistoryTimeoutException;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.LegateRepository;
+import java.io.IOException;
+import org.eclipse.jgit.lib.Repository;
+
+/** Registers pages that read one snapshot of a project. */
+public record CodeRoutes(Routes routes, SiteCluster cluster) {
+  interface Handler {
+    void handle(RequestContext request, ProjectView view, Repository repository) throws IOException;
+  }
+
+  /** Adds a route for readers. {@code path} is relative to the project's URL. */
+  void get(String path, Handler handler) {
+    routes.get(
+        "/{owner}/{repo}" + path,
+        AccessRule.project(Permission.READ),
+        request -> {
+          try (ProjectHandle project = cluster.read(request.access().projectId());
+              Repository repository =
+                  new LegateRepository(
+                      project.objects(),
+                      project.view(),
+                      request.access().project().getDefaultBranch())) {
+            handler.handle(request, project.view(), repository);
+          } catch (HistoryTimeoutException e) {
+            throw new HttpError(422, "history_timeout", String.valueOf(e.getMessage()));
+          }
+        });
+  }
+}

@@ -1,0 +1,95 @@
+package dev.legate.server.web.page;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import java.util.List;
+import java.util.Map;
+
+/** The fields of a submitted form or of a query string. An absent field reads as empty. */
+public final class Form {
+  private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
+
+  private final Map<String, List<String>> fields;
+
+  private Form(Map<String, List<String>> fields) {
+    this.fields = fields;
+  }
+
+  public static Form fromBody(RequestContext request) {
+    return new Form(request.http().formParamMap());
+  }
+
+  public static Form fromQuery(RequestContext request) {
+    return new Form(request.http().queryParamMap());
+  }
+
+  /** Returns whether the field was sent, as a checked checkbox or the pressed button is. */
+  public boolean has(String name) {
+    return fields.containsKey(name);
+  }
+
+  /** Returns the exact value. */
+  public String get(String name) {
+    return getAll(name).stream().findFirst().orElse("");
+  }
+
+  public List<String> getAll(String name) {
+    return fields.getOrDefault(name, List.of());
+  }
+
+  public String getTrimmed(String name) {
+    return get(name).strip();
+  }
+
+  /** Returns the value of a text area, whose line breaks browsers send as CRLF. */
+  public String getText(String name) {
+    return get(name).replace("\r\n", "\n");
+  }
+
+  /** Returns the items of a field that separates them with commas. */
+  public List<String> getList(String name) {
+    return LIST_SPLITTER.splitToList(get(name));
+  }
+
+  /** Returns the trimmed lines of a text area, without blank ones. */
+  public List<String> getLines(String name) {
+    return get(name).lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+  }
+
+  public boolean getBoolean(String name) {
+    return Boolean.parseBoolean(get(name));
+  }
+
+  /** Returns an integer that is not negative, or 0 for an empty field. */
+  public int getInt(String name) {
+    return (int) parseNumber(name, Integer.MAX_VALUE);
+  }
+
+  /** Returns an integer that is not negative, or 0 for an empty field. */
+  public long getLong(String name) {
+    return parseNumber(name, Long.MAX_VALUE);
+  }
+
+  /** Returns the one of {@code choices} that the field names, or the first for an empty field. */
+  public <E extends Enum<E>> E getChoice(String name, List<E> choices) {
+    String value = get(name);
+    return choices.stream()
+        .filter(choice -> value.isEmpty() || choice.name().equalsIgnoreCase(value))
+        .findFirst()
+        .orElseThrow(() ->
+            HttpError.invalid(
+                "field %s is \"%s\"; expected one of %s".formatted(name, value, choices)));
+  }
+
+  private long parseNumber(String name, long maxValue) {
+    String value = getTrimmed(name);
+    Long number = Longs.tryParse(value.isEmpty() ? "0" : value);
+    if (number == null || number < 0 || number > maxValue) {
+      throw HttpError.invalid(
+          "field %s is \"%s\"; expected an integer from 0 to %d".formatted(name, value, maxValue));
+    }
+    return number;
+  }
+}

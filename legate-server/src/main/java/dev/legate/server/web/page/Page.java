@@ -1,0 +1,80 @@
+package dev.legate.server.web.page;
+
+import dev.legate.federation.Federation;
+import dev.legate.federation.PeerState;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.RequestContext;
+import java.util.List;
+import java.util.Objects;
+
+/** What every template may know about the request: the user, the project and the site. */
+public final class Page {
+  private final RequestContext request;
+  private final Federation federation;
+  private final StaticAssets assets;
+
+  Page(RequestContext request, Federation federation, StaticAssets assets) {
+    this.request = request;
+    this.federation = federation;
+    this.assets = assets;
+  }
+
+  public boolean isSignedIn() {
+    return request.findPrincipal().isPresent();
+  }
+
+  public Principal user() {
+    return request.principal();
+  }
+
+  public ProjectAccess access() {
+    return request.access();
+  }
+
+  public String projectUrl() {
+    return Urls.toProject(access().project());
+  }
+
+  public String path() {
+    return request.http().path();
+  }
+
+  /** Returns a query parameter, or "" if it is absent. */
+  public String getParameter(String name) {
+    return request.queryParam(name).orElse("");
+  }
+
+  public String csrfToken() {
+    return request.csrfToken();
+  }
+
+  public String theme() {
+    return Objects.requireNonNullElse(request.http().cookie("theme"), "system");
+  }
+
+  public String getAssetUrl(String name) {
+    return assets.getUrl(name);
+  }
+
+  public String site() {
+    return federation.site();
+  }
+
+  public String primary() {
+    return federation.primary();
+  }
+
+  public List<PeerState> peers() {
+    return federation.peers();
+  }
+
+  public boolean isReachable(String site) {
+    return federation.isConnected(site);
+  }
+
+  /** Returns whether users, projects and permissions can change now. */
+  public boolean isPrimaryReachable() {
+    return isReachable(primary());
+  }
+}

@@ -1,0 +1,88 @@
+package dev.legate.server.web.project;
+
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Project;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.catalog.ProjectService;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
+import dev.legate.server.web.page.Urls;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The list of projects and the form that creates one. */
+public final class ProjectPages {
+  /** The first is the default. */
+  static final List<Project.Visibility> VISIBILITIES =
+      List.of(Project.Visibility.PRIVATE, Project.Visibility.INTERNAL);
+
+  private final Catalog catalog;
+  private final ProjectService projects;
+  private final PageRenderer pages;
+
+  public ProjectPages(Catalog catalog, ProjectService projects, PageRenderer pages) {
+    this.catalog = catalog;
+    this.projects = projects;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    AccessRule rule = AccessRule.AUTHENTICATED;
+    routes.get("/projects", rule, this::showProjects);
+    routes.get("/new", rule, this::showCreationForm);
+    routes.post("/new", rule, this::createProject);
+    routes.get("/{login}", rule, this::showOwner);
+  }
+
+  private void showProjects(RequestContext request) {
+    String query = Form.fromQuery(request).getTrimmed("q").toLowerCase(Locale.ROOT);
+    Stream<Project> matches =
+        projects
+            .streamProjects(request.principal())
+            .filter(project -> matchesQuery(project, query));
+    pages.render(request, "project/list", Map.of("projects", Slice.of(request, matches)));
+  }
+
+  private void showOwner(RequestContext request) {
+    String login = catalog.view().requireAccount(request.pathParam("login")).getLogin();
+    pages.redirect(request, Urls.addParameter("/projects", "q", login + "/"));
+  }
+
+  private void showCreationForm(RequestContext request) {
+    CatalogView view = catalog.view();
+    List<String> organizations =
+        view.listMemberships(request.principal().id()).stream()
+            .filter(membership -> membership.getTeamId() == 0)
+            .map(membership -> view.requireAccount(membership.getOrganizationId()).getLogin())
+            .toList();
+    pages.render(request, "project/create", Map.of("organizations", organizations));
+  }
+
+  private void createProject(RequestContext request) {
+    Form form = Form.fromBody(request);
+    Project settings =
+        Project.newBuilder()
+            .setOwnerLogin(form.getTrimmed("owner"))
+            .setName(form.getTrimmed("name"))
+            .setDescription(form.getTrimmed("description"))
+            .setDefaultBranch(form.getTrimmed("default_branch"))
+            .setVisibility(form.getChoice("visibility", VISIBILITIES))
+            .build();
+    ProjectAccess created =
+        projects.createProject(request.principal(), settings, request.requestId());
+    pages.redirect(request, Urls.toProject(created.project()));
+  }
+
+  private static boolean matchesQuery(Project project, String query) {
+    String text = CatalogNames.formatFullName(project) + "\n" + project.getDescription();
+    return text.toLowerCase(Locale.ROOT).contains(query);
+  }
+}

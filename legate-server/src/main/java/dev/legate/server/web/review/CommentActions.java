@@ -1,0 +1,173 @@
+package dev.legate.server.web.review;
+
+import static dev.legate.server.web.review.ReviewContext.getNumber;
+
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.review.CommentService;
+import dev.legate.server.review.DraftService;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.server.web.markdown.Markdown;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Urls;
+import gg.jte.Content;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The forms that write comments, drafts and votes. */
+public final class CommentActions {
+  private static final List<Verdict> VERDICTS =
+      List.of(Verdict.NO_VERDICT, Verdict.APPROVE, Verdict.REQUEST_CHANGES);
+
+  private final ReviewStore store;
+  private final CommentService comments;
+  private final DraftService drafts;
+  private final ReviewDiffs diffs;
+  private final PageRenderer pages;
+
+  public CommentActions(
+      ReviewStore store,
+      CommentService comments,
+      DraftService drafts,
+      ReviewDiffs diffs,
+      PageRenderer pages) {
+    this.store = store;
+    this.comments = comments;
+    this.drafts = drafts;
+    this.diffs = diffs;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    ActionRoutes actions = new ActionRoutes(routes, pages);
+    actions.post("/comments", this::addGeneralComment);
+    actions.post("/comments/{id}", this::editComment);
+    actions.post("/comments/{id}/delete", this::deleteComment);
+    actions.post("/threads", ReviewContext.createHandler(store, this::startThread));
+    actions.post("/threads/{id}", this::addReply);
+    actions.post("/threads/{id}/resolve", this::resolveThread);
+    actions.post("/drafts/{id}", this::editDraft);
+    actions.post("/drafts/{id}/delete", this::deleteDraft);
+    actions.post(
+        "/drafts/discard", request -> drafts.discardDraft(request.access(), getNumber(request)));
+    actions.post("/drafts/publish", this::publishDraft);
+    routes.post(
+        "/{owner}/{repo}/preview", AccessRule.projectMetadata(Permission.READ), this::showPreview);
+  }
+
+  private void addGeneralComment(RequestContext request) {
+    Form form = Form.fromBody(request);
+    publishBatch(
+        request,
+        PublishComments.newBuilder()
+            .setBody(form.getText("body"))
+            .setRevision(form.getInt("revision")));
+  }
+
+  private void startThread(RequestContext request, ReviewContext context) throws IOException {
+    Form form = Form.fromBody(request);
+    RevisionSelection selection = RevisionSelection.parse(context, form);
+    CommentAnchor.Builder anchor =
+        CommentAnchor.newBuilder()
+            .setRevision(selection.to())
+            .setPath(form.get("path"))
+            .setStartLine(form.getInt("start_line"))
+            .setLine(form.getInt("line"));
+    boolean oldSide = form.get("side").equals("old");
+    if (oldSide && selection.startsAtBase()) {
+      anchor.setSide(CommentAnchor.Side.OLD);
+    } else if (oldSide) {
+      // Between two revisions, the old side is the head of the first.
+      anchor
+          .setRevision(selection.from())
+          .setPath(diffs.getFile(context, selection, anchor.getPath()).change().oldPath());
+    }
+    addInlineComment(request, NewComment.newBuilder().setAnchor(anchor));
+  }
+
+  private void addReply(RequestContext request) {
+    addInlineComment(request, NewComment.newBuilder().setReplyToId(request.pathParamAsLong("id")));
+  }
+
+  private void addInlineComment(RequestContext request, NewComment.Builder comment) {
+    Form form = Form.fromBody(request);
+    comment.setBody(form.getText("body"));
+    if (form.getBoolean("resolved")) {
+      comment.setResolved(true);
+    }
+    if (form.has("draft")) {
+      drafts.addComment(request.access(), getNumber(request), comment.build());
+    } else {
+      publishBatch(
+          request,
+          PublishComments.newBuilder().addComments(comment).setRevision(form.getInt("to")));
+    }
+  }
+
+  private void publishBatch(RequestContext request, PublishComments.Builder batch) {
+    comments.publishComments(
+        request.access(), getNumber(request), batch.build(), request.requestId());
+  }
+
+  private void publishDraft(RequestContext request) {
+    Form form = Form.fromBody(request);
+    comments.publishDraft(
+        request.access(),
+        getNumber(request),
+        form.getText("body"),
+        form.getChoice("verdict", VERDICTS),
+        form.getInt("revision"),
+        request.requestId());
+  }
+
+  private void editComment(RequestContext request) {
+    comments.editComment(
+        request.access(),
+        request.pathParamAsLong("id"),
+        Form.fromBody(request).getText("body"),
+        request.requestId());
+  }
+
+  private void deleteComment(RequestContext request) {
+    comments.deleteComment(request.access(), request.pathParamAsLong("id"), request.requestId());
+  }
+
+  private void resolveThread(RequestContext request) {
+    boolean resolved = Form.fromBody(request).getBoolean("resolved");
+    comments.resolveThread(
+        request.access(),
+        getNumber(request),
+        request.pathParamAsLong("id"),
+        resolved,
+        request.requestId());
+  }
+
+  private void editDraft(RequestContext request) {
+    drafts.editComment(
+        request.access(),
+        getNumber(request),
+        request.pathParamAsLong("id"),
+        Form.fromBody(request).getText("body"));
+  }
+
+  private void deleteDraft(RequestContext request) {
+    drafts.deleteComment(request.access(), getNumber(request), request.pathParamAsLong("id"));
+  }
+
+  private void showPreview(RequestContext request) {
+    String body = Form.fromBody(request).getText("body");
+    ReviewLimits.checkBody("comment", body);
+    Content content =
+        Markdown.renderComment(body, Urls.toProject(request.access().project()), List.of());
+    pages.render(request, "ui/content", Map.of("content", content));
+  }
+}

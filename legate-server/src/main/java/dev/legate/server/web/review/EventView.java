@@ -1,0 +1,45 @@
+package dev.legate.server.web.review;
+
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.server.web.page.Formats;
+
+/** An event as a sentence that follows the actor's name: the mark's text, then {@code subject}. */
+public record EventView(ReviewEvent event, Mark mark, String subject) implements TimelineItem {
+  static EventView of(ReviewEvent event) {
+    Mark mark =
+        switch (event.getKind()) {
+          case OPENED -> new Mark("review", "success", "opened this review");
+          case REVISION_ADDED ->
+              new Mark("commit", "info", "pushed revision " + event.getRevision());
+          case RENAMED -> new Mark("edit", "neutral", "changed the title from");
+          case DESCRIPTION_EDITED -> new Mark("edit", "neutral", "edited the description");
+          case RETARGETED -> new Mark("branch", "neutral", "changed the target from");
+          case MARKED_DRAFT -> new Mark("edit", "neutral", "marked this as a draft");
+          case MARKED_READY -> new Mark("review", "success", "marked this as ready");
+          case CLOSED -> new Mark("cross", "danger", "closed this review");
+          case REOPENED -> new Mark("review", "success", "reopened this review");
+          case MERGED -> new Mark("merge", "accent", "merged this as");
+          case REVIEWER_ADDED -> new Mark("user", "neutral", "requested a review from");
+          case REVIEWER_REMOVED -> new Mark("user", "neutral", "removed the reviewer");
+          case VOTE_DISMISSED -> new Mark("cross", "neutral", "dismissed the vote of");
+          case LABEL_ADDED -> new Mark("tag", "neutral", "added the label");
+          case LABEL_REMOVED -> new Mark("tag", "neutral", "removed the label");
+          case AUTO_MERGE_ENABLED ->
+              new Mark(
+                  "clock",
+                  "info",
+                  "asked to merge revision " + event.getRevision() + " when ready");
+          case AUTO_MERGE_CANCELED ->
+              new Mark(
+                  "cross",
+                  "neutral",
+                  "canceled merge when ready" + (event.getDetail().isEmpty() ? "" : ":"));
+          case SOURCE_DELETED -> new Mark("branch", "neutral", "deleted the branch");
+          case RESCUED -> new Mark("warning", "warning", "has work from a retired site:");
+          case UNRECOGNIZED -> new Mark("edit", "neutral", "updated this review");
+        };
+    boolean merged = event.getKind() == ReviewEvent.Kind.MERGED;
+    return new EventView(
+        event, mark, merged ? Formats.abbreviateId(event.getDetail()) : event.getDetail());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.legate.server.web.review;
+
+import static dev.legate.server.web.review.ReviewContext.getNumber;
+
+import dev.legate.core.proto.MergeMethod;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.merge.MergeService;
+import dev.legate.server.review.ReviewService;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.SuggestionService;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Urls;
+import java.util.List;
+
+/** The forms that open, edit and merge reviews. */
+public final class ReviewActions {
+  private static final List<MergeMethod> MERGE_METHODS =
+      List.of(MergeMethod.MERGE, MergeMethod.SQUASH, MergeMethod.REBASE);
+
+  private final ReviewService reviews;
+  private final ReviewUsers users;
+  private final SuggestionService suggestions;
+  private final MergeService merges;
+  private final PageRenderer pages;
+
+  public ReviewActions(
+      ReviewService reviews,
+      ReviewUsers users,
+      SuggestionService suggestions,
+      MergeService merges,
+      PageRenderer pages) {
+    this.reviews = reviews;
+    this.users = users;
+    this.suggestions = suggestions;
+    this.merges = merges;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    routes.post("/{owner}/{repo}/pulls", ReviewContext.RULE, this::createReview);
+    ActionRoutes actions = new ActionRoutes(routes, pages);
+    actions.post("/edit", this::editReview);
+    actions.post("/attention", this::setAttention);
+    actions.post("/comments/{id}/apply", this::applySuggestion);
+    actions.post(
+        "/merge",
+        request ->
+            merges.mergeReview(
+                request.access(),
+                getNumber(request),
+                parseMergeOptions(request),
+                request.requestId()));
+    actions.post("/merge-stack", this::mergeStack);
+    actions.post(
+        "/auto-merge",
+        request ->
+            merges.enableAutoMerge(
+                request.access(),
+                getNumber(request),
+                parseMergeOptions(request),
+                request.requestId()));
+    actions.post(
+        "/auto-merge/cancel",
+        request ->
+            merges.cancelAutoMerge(request.access(), getNumber(request), request.requestId()));
+  }
+
+  private void createReview(RequestContext request) {
+    Review review =
+        reviews.createReview(
+            request.access(),
+            Form.fromBody(request).get("source"),
+            parseEdit(request),
+            request.requestId());
+    pages.redirect(request, Urls.toReview(request.access().project(), review.getNumber()));
+  }
+
+  private void editReview(RequestContext request) {
+    reviews.editReview(
+        request.access(), getNumber(request), parseEdit(request), request.requestId());
+  }
+
+  private void setAttention(RequestContext request) {
+    Form form = Form.fromBody(request);
+    reviews.setAttention(
+        request.access(),
+        getNumber(request),
+        form.getTrimmed("login"),
+        form.getBoolean("required"),
+        request.requestId());
+  }
+
+  private void applySuggestion(RequestContext request) {
+    suggestions.applySuggestions(
+        request.access(),
+        getNumber(request),
+        List.of(request.pathParamAsLong("id")),
+        "",
+        request.requestId());
+  }
+
+  private void mergeStack(RequestContext request) {
+    MergeService.StackResult result =
+        merges.mergeStack(
+            request.access(), getNumber(request), parseMergeOptions(request), request.requestId());
+    if (result.failure().isPresent()) {
+      throw new HttpError(
+          409,
+          "stack_incomplete",
+          "The stack was merged up to #%d. The next merge was refused: %s"
+              .formatted(
+                  result.merged().getLast().getNumber(), result.failure().get().getMessage()));
+    }
+  }
+
+  /** Each form sends only the fields that it changes. */
+  private ReviewEdit parseEdit(RequestContext request) {
+    Form form = Form.fromBody(request);
+    ReviewEdit.Builder edit =
+        ReviewEdit.newBuilder()
+            .addAllAddedLabels(form.getList("add_labels"))
+            .addAllRemovedLabels(form.getAll("remove_label"))
+            .setDismissedVoterId(form.getLong("dismiss_voter"));
+    form.getList("add_reviewers")
+        .forEach(
+            name -> edit.addAddedReviewers(users.requireReader(request.access().project(), name)));
+    form.getAll("remove_reviewer")
+        .forEach(login -> edit.addRemovedReviewers(users.requireUser(login)));
+    if (form.has("title")) {
+      edit.setTitle(form.getTrimmed("title"))
+          .setDescription(form.getText("description"))
+          .setTargetBranch(form.getTrimmed("target"));
+    }
+    if (form.has("draft")) {
+      edit.setDraft(form.getBoolean("draft"));
+    }
+    if (form.has("closed")) {
+      edit.setClosed(form.getBoolean("closed"));
+    }
+    return edit.build();
+  }
+
+  private static MergeOptions parseMergeOptions(RequestContext request) {
+    Form form = Form.fromBody(request);
+    return MergeOptions.newBuilder()
+        .setMethod(form.getChoice("merge_method", MERGE_METHODS))
+        .setExpectedHeadId(form.get("expected_head"))
+        .setCommitTitle(form.getTrimmed("commit_title"))
+        .setCommitMessage(form.getText("commit_message"))
+        .setDeleteSourceBranch(form.getBoolean("delete_source_branch"))
+        .build();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.legate.server.web.review;
+
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.RouteHandler;
+import dev.legate.server.review.DraftService;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.server.web.page.Urls;
+import java.io.IOException;
+
+/** One review in one snapshot, as one user sees it. Valid while the snapshot is open. */
+public record ReviewContext(
+    ProjectAccess access, ReviewSnapshot snapshot, Review review, ReviewDraft draft) {
+  static final String PATH = "/{owner}/{repo}/pull/{number}";
+
+  /** Services check the further permissions that their writes need. */
+  static final AccessRule RULE = AccessRule.project(Permission.READ);
+
+  interface Handler {
+    void handle(RequestContext request, ReviewContext context) throws IOException;
+  }
+
+  /** Returns a route handler that runs {@code handler} on the review that the path names. */
+  static RouteHandler createHandler(ReviewStore store, Handler handler) {
+    return request ->
+        store.read(
+            request.access().projectId(),
+            snapshot -> {
+              Review review = snapshot.reviews().getReview(getNumber(request));
+              ReviewDraft draft =
+                  DraftService.getDraft(
+                      snapshot.project(), review.getNumber(), request.principal().id());
+              handler.handle(request, new ReviewContext(request.access(), snapshot, review, draft));
+              return review;
+            });
+  }
+
+  static int getNumber(RequestContext request) {
+    return request.pathParamAsInt("number");
+  }
+
+  public ReviewView reviews() {
+    return snapshot.reviews();
+  }
+
+  public int number() {
+    return review.getNumber();
+  }
+
+  public int currentRevision() {
+    return review.getCurrentRevision().getNumber();
+  }
+
+  public String owner() {
+    return reviews().getOwner(review);
+  }
+
+  public String url() {
+    return Urls.toReview(access.project(), number());
+  }
+
+  /** Returns the URL of the diff between two revisions. A {@code from} of 0 is the base. */
+  public String getFilesUrl(int from, int to) {
+    return url() + "/files?" + new RevisionSelection(from, to).formatQuery();
+  }
+
+  public boolean isFinal(WriteStamp stamp) {
+    return snapshot.project().isFinal(stamp.getSite(), stamp.getSequence());
+  }
+
+  public boolean isCurrentUser(ReviewUser user) {
+    return user.getId() == access.principal().id();
+  }
+
+  public boolean mayEdit() {
+    return access.has(Permission.WRITE) || isCurrentUser(review.getAuthor());
+  }
+}

@@ -1,0 +1,82 @@
+package dev.legate.server.web.review;
+
+import dev.legate.core.RefusedException;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.search.ReviewSearch;
+import dev.legate.server.search.SearchResult;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
+import java.util.List;
+import java.util.Map;
+
+/** The dashboard, and the review lists of one project and of all projects. */
+public final class SearchPages {
+  private static final String DEFAULT_QUERY = "is:open";
+
+  private final ReviewSearch search;
+  private final PageRenderer pages;
+
+  private interface Searcher {
+    SearchResult search(String query, int offset);
+  }
+
+  public SearchPages(ReviewSearch search, PageRenderer pages) {
+    this.search = search;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard);
+    routes.get(
+        "/pulls",
+        AccessRule.AUTHENTICATED,
+        request ->
+            showResults(
+                request,
+                "review/search",
+                (query, offset) -> search.search(request.principal(), query, offset, Slice.SIZE)));
+    routes.get(
+        "/{owner}/{repo}/pulls",
+        ReviewContext.RULE,
+        request ->
+            showResults(
+                request,
+                "review/projectSearch",
+                (query, offset) ->
+                    search.searchProject(request.access(), query, offset, Slice.SIZE)));
+  }
+
+  private void showDashboard(RequestContext request) {
+    pages.render(
+        request,
+        "review/dashboard",
+        Map.of("dashboard", search.loadDashboard(request.principal())));
+  }
+
+  private void showResults(RequestContext request, String template, Searcher searcher) {
+    Form form = Form.fromQuery(request);
+    String query = form.has("q") ? form.getTrimmed("q") : DEFAULT_QUERY;
+    int offset = Slice.getOffset(request);
+    SearchResult result = new SearchResult(List.of(), 0, false);
+    String error = "";
+    try {
+      result = searcher.search(query, offset);
+    } catch (RefusedException e) {
+      // The page keeps the query, so that the user can correct it.
+      request.http().status(HttpError.of(e.getRefusal()).status());
+      error = e.getRefusal().getMessage();
+    }
+    boolean hasNext =
+        offset + Slice.SIZE < Math.min(result.totalCount(), ReviewSearch.MAX_RESULT_COUNT);
+    pages.render(
+        request,
+        template,
+        Map.of(
+            "search",
+            new SearchView(query, error, result, Slice.of(request, result.hits(), hasNext))));
+  }
+}

@@ -1,0 +1,29 @@
+@import dev.legate.core.proto.SshKey
+@import dev.legate.server.web.page.Page
+@import java.time.Instant
+@import java.util.List
+@param Page page
+@param List<SshKey> keys
+@template.account.layout(page = page, title = "SSH keys", content = @`
+  <ul class="card item-list">
+    @for(SshKey key : keys)
+      <li>
+        <div class="grow">
+          <strong>${key.getTitle()}</strong>
+          <div class="muted small"><code>${key.getFingerprint()}</code> · added @template.ui.time(Instant.ofEpochMilli(key.getCreatedAtMillis()))</div>
+        </div>
+        @template.ui.form(page = page, action = "/settings/keys/" + key.getId() + "/delete", disabled = !page.isPrimaryReachable(), content = @`
+          <button class="button small danger" data-confirm="Remove this key?">Remove</button>
+        `)
+      </li>
+    @else
+      <li class="muted">You have no SSH keys.</li>
+    @endfor
+  </ul>
+  @template.ui.form(page = page, action = "/settings/keys", layout = "card card-body stack", disabled = !page.isPrimaryReachable(), content = @`
+    <h2>New key</h2>
+    <label class="field">Public key <textarea name="key" required spellcheck="false" placeholder="The content of ~/.ssh/id_ed25519.pub"></textarea></label>
+    <label class="field">Title <input name="title" placeholder="Defaults to the key's comment"></label>
+    <div><button class="button primary">Add key</button></div>
+  `)
+`)

@@ -1,0 +1,58 @@
+@import static dev.legate.server.web.page.Formats.abbreviateId
+@import static dev.legate.server.web.page.Formats.formatCurrent
+@import dev.legate.core.proto.Project
+@import dev.legate.core.proto.Review
+@import dev.legate.server.web.code.BranchPages.RefRow
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Slice
+@import dev.legate.server.web.page.Urls
+@import java.time.Instant
+@param Page page
+@param Slice<RefRow> refs
+@param boolean tags
+!{Project project = page.access().project();}
+@template.layout.project(page = page, title = tags ? "Tags" : "Branches", tab = "branches", content = @`
+  <div class="row">
+    <h1 class="grow">${tags ? "Tags" : "Branches"}</h1>
+    <nav class="segmented" aria-label="Kind of ref">
+      <a href="${page.projectUrl()}/branches" aria-current="${formatCurrent(!tags)}">Branches</a>
+      <a href="${page.projectUrl()}/tags" aria-current="${formatCurrent(tags)}">Tags</a>
+    </nav>
+    <form><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Filter by name" placeholder="Filter by name"></form>
+  </div>
+  <ul class="card item-list">
+    @for(RefRow ref : refs.items())
+      !{boolean isDefault = !tags && ref.name().equals(project.getDefaultBranch());}
+      <li>
+        <span class="muted">@template.ui.icon(tags ? "tag" : "branch")</span>
+        <div class="grow">
+          <a class="title-link" href="${Urls.toPath(project, "tree", (tags ? "refs/tags/" : "") + ref.name(), "")}">${ref.name()}</a>
+          @if(isDefault)
+            <span class="badge info">default</span>
+          @endif
+          @if(ref.isProtected())
+            <span class="badge neutral">@template.ui.icon("lock") protected</span>
+          @endif
+          <div class="muted small">
+            <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·
+            updated by ${ref.lastUpdate().getUser()} @template.ui.time(Instant.ofEpochMilli(ref.lastUpdate().getTimeMillis()))
+            @template.ui.finality(page, ref.isFinal())
+          </div>
+        </div>
+        @for(Review review : ref.reviews())
+          <a class="badge success" href="${Urls.toReview(project, review.getNumber())}" title="${review.getTitle()}">@template.ui.icon("review") #${review.getNumber()}</a>
+        @endfor
+        @if(!tags && !isDefault && ref.reviews().isEmpty())
+          <a class="button small" href="${Urls.toComparison(project, project.getDefaultBranch(), ref.name())}">Compare</a>
+        @endif
+        @if(!page.isReachable(ref.owner()))
+          <span class="badge warning" title="Its owner is unreachable.">read-only now</span>
+        @endif
+        <span class="site" title="The site that owns this ref">${ref.owner()}</span>
+      </li>
+    @else
+      <li class="muted">No ${tags ? "tags" : "branches"} found.</li>
+    @endfor
+  </ul>
+  @template.ui.pager(refs)
+`)

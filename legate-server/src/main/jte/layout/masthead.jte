@@ -1,0 +1,47 @@
+@import static dev.legate.server.web.page.Formats.formatCount
+@import static dev.legate.server.web.page.Formats.formatCurrent
+@import static dev.legate.server.web.page.Formats.formatSentence
+@import dev.legate.federation.PeerState
+@import dev.legate.server.web.page.Page
+@import java.util.List
+@param Page page
+<div class="masthead">
+  <a class="brand" href="/"><img src="${page.getAssetUrl("logo.svg")}" alt="" width="30" height="30">Legate</a>
+  @if(page.isSignedIn())
+    <nav aria-label="Main">
+      <a href="/" data-shortcut="g d" aria-current="${formatCurrent(page.path().equals("/"))}">Dashboard</a>
+      <a href="/pulls" data-shortcut="g r" aria-current="${formatCurrent(page.path().equals("/pulls"))}">Reviews</a>
+      <a href="/projects" data-shortcut="g p" aria-current="${formatCurrent(page.path().equals("/projects"))}">Projects</a>
+      @if(page.user().isSiteAdmin())
+        <a href="/-/sites" aria-current="${formatCurrent(page.path().equals("/-/sites"))}">Sites</a>
+        <a href="/-/audit" aria-current="${formatCurrent(page.path().equals("/-/audit"))}">Audit</a>
+      @endif
+    </nav>
+    <form action="/pulls" role="search">
+      <input type="search" name="q" aria-label="Search all reviews" placeholder="Search reviews">
+    </form>
+    !{boolean connected = page.peers().stream().allMatch(PeerState::connected);}
+    <div class="site-link ${connected ? "" : "disconnected"}" title="You are at ${page.site()}. The primary is ${page.primary()}.">
+      <strong>${page.site()}</strong>
+      @if(!page.peers().isEmpty())
+        <span class="wire" role="img" aria-label="${connected ? "connected" : "disconnected"}"></span>
+        <span class="peer">${page.peers().size() == 1 ? page.peers().getFirst().site() : formatCount(page.peers().size(), "replica")}</span>
+      @endif
+    </div>
+    <details class="menu">
+      <summary aria-label="Account of ${page.user().login()}">@template.ui.avatar(page.user().login())</summary>
+      <div class="menu-panel">
+        <a class="menu-item" href="/pulls?q=author:${page.user().login()}"><strong>${page.user().login()}</strong></a>
+        <a class="menu-item" href="/settings/tokens">Access tokens</a>
+        <a class="menu-item" href="/settings/keys">SSH keys</a>
+        <button class="menu-item" type="button" data-show-shortcuts>Keyboard shortcuts</button>
+        @template.ui.form(page = page, action = "/logout", content = @`<button class="menu-item">Sign out</button>`)
+        <div class="segmented" role="group" aria-label="Theme">
+          @for(String theme : List.of("system", "light", "dark"))
+            <button type="button" data-preference="theme" value="${theme}" aria-pressed="${String.valueOf(theme.equals(page.theme()))}">${formatSentence(theme)}</button>
+          @endfor
+        </div>
+      </div>
+    </details>
+  @endif
+</div>

@@ -1,0 +1,9 @@
+@import dev.legate.core.proto.Project
+@param Project project
+<label class="field">Name <input name="name" value="${project.getName()}" required></label>
+<label class="field">Description <input name="description" value="${project.getDescription()}"></label>
+<label class="field">Default branch <input name="default_branch" value="${project.getDefaultBranch()}" required></label>
+<div role="radiogroup" aria-label="Visibility">
+  <label class="choice"><input type="radio" name="visibility" value="private" checked="${project.getVisibility() == Project.Visibility.PRIVATE}"><strong>Private</strong> <span class="muted">Only members can see it.</span></label>
+  <label class="choice"><input type="radio" name="visibility" value="internal" checked="${project.getVisibility() == Project.Visibility.INTERNAL}"><strong>Internal</strong> <span class="muted">Every signed-in user can read it.</span></label>
+</div>

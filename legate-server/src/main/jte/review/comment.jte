@@ -1,0 +1,45 @@
+@import dev.legate.core.proto.Comment
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.auth.Permission
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.review.Mark
+@import dev.legate.server.web.review.ReviewContext
+@import dev.legate.server.web.review.ThreadView
+@param Page page
+@param ReviewContext context
+@param Comment comment
+@param ThreadView thread
+!{String url = context.url() + "/comments/" + comment.getId();}
+!{boolean own = context.isCurrentUser(comment.getAuthor());}
+!{boolean reachable = page.isReachable(comment.getOwnerSite());}
+<article id="comment-${comment.getId()}" class="comment" data-editable>
+  <header class="row">
+    @template.ui.avatar(comment.getAuthor().getLogin())
+    <strong>${comment.getAuthor().getLogin()}</strong>
+    @if(comment.getKind() == Comment.Kind.SUMMARY)
+      !{Mark verdict = Mark.of(comment.getVerdict());}
+      <span class="badge ${verdict.tone()}">@template.ui.icon(verdict.icon()) ${verdict.text()} revision ${comment.getRevision()}</span>
+    @endif
+    @if(comment.hasEdited())
+      <span class="muted small">edited</span>
+    @endif
+    @template.review.stamp(page, context, comment.hasEdited() ? comment.getEdited() : comment.getCreated())
+    @if(!comment.getBody().isEmpty() && (own || page.access().has(Permission.ADMIN)))
+      <div class="push-right" data-edit-part title="${reachable ? null : "Changing this comment needs " + comment.getOwnerSite() + ", which is unreachable now."}">
+        @template.ui.form(page = page, action = url + "/delete", layout = "row", disabled = !reachable, content = @`
+          @if(own)
+            <button type="button" class="link-button" data-toggle-edit>Edit</button>
+          @endif
+          <button class="link-button" data-confirm="Delete this comment?">Delete</button>
+        `)
+      </div>
+    @endif
+  </header>
+  @template.review.commentBody(page, comment.getBody(), thread, own ? url : null)
+  @if(thread != null && thread.hasSuggestion(comment.getBody()) && !thread.location().outdated() && Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE))
+    @template.ui.form(page = page, action = url + "/apply", layout = "row", reload = true, disabled = !page.isReachable(context.owner()), content = @`
+      <button class="button small">@template.ui.icon("commit") Apply suggestion</button>
+      @template.ui.unreachable(page, context.owner(), "Applying it")
+    `)
+  @endif
+</article>

@@ -1,0 +1,46 @@
+@import dev.legate.core.proto.Review
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Urls
+@import dev.legate.server.web.review.ConversationView
+@import dev.legate.server.web.review.EventView
+@import dev.legate.server.web.review.ReviewContext
+@import dev.legate.server.web.review.ThreadView
+@import dev.legate.server.web.review.TimelineItem
+@param Page page
+@param ReviewContext context
+@param ConversationView conversation
+!{Review review = context.review();}
+!{int lastReviewed = conversation.lastReviewedRevision();}
+@template.review.layout(page = page, context = context, tab = "conversation", actions = @`@template.review.publish(page, context, context.currentRevision())`, content = @`
+  <div class="columns">
+    <div class="stack">
+      @if(lastReviewed > 0 && lastReviewed < context.currentRevision() && !context.isCurrentUser(review.getAuthor()))
+        <p class="notice info">You last reviewed revision ${lastReviewed}. <a href="${context.getFilesUrl(lastReviewed, context.currentRevision())}">See what changed since</a>.</p>
+      @endif
+      @for(Review duplicate : context.reviews().listDuplicates(review))
+        <p class="notice warning">The same change was also uploaded as <a href="${Urls.toReview(page.access().project(), duplicate.getNumber())}">#${duplicate.getNumber()}</a>, which is ${Reviews.formatState(duplicate)}.</p>
+      @endfor
+      @template.review.description(page, context)
+      <div id="timeline" class="timeline stack">
+        @for(TimelineItem item : conversation.timeline())
+          @if(item instanceof EventView event)
+            @template.review.event(page, context, event)
+          @elseif(item instanceof TimelineItem.Message message)
+            <div id="region-${message.comment().getId()}" data-region>
+              <div class="card">@template.review.comment(page, context, message.comment(), null)</div>
+            </div>
+          @elseif(item instanceof ThreadView thread)
+            <div id="region-${thread.elementId()}" data-region>@template.review.thread(page, context, thread, true)</div>
+          @endif
+        @endfor
+      </div>
+      @template.review.mergeBox(page, context, conversation)
+      @template.ui.form(page = page, action = context.url() + "/comments", layout = "card card-body", content = @`
+        <input type="hidden" name="revision" value="${context.currentRevision()}">
+        @template.ui.editor(page = page, label = "Add a comment", buttons = @`<button class="button primary">Comment</button>`)
+      `)
+    </div>
+    @template.review.sidebar(page, context, conversation)
+  </div>
+`)

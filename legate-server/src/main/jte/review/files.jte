@@ -1,0 +1,48 @@
+@import dev.legate.server.web.diff.DiffView
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.review.ReviewContext
+@import dev.legate.server.web.review.RevisionSelection
+@param Page page
+@param ReviewContext context
+@param RevisionSelection selection
+@param DiffView diff
+@template.review.layout(page = page, context = context, tab = "files", content = @`
+  @if(selection.to() < context.currentRevision())
+    <p class="notice warning">This is not the latest revision. <a href="${context.getFilesUrl(selection.to(), context.currentRevision())}">See what changed since</a>.</p>
+  @endif
+  @template.diff.view(page = page, diff = diff, actions = @`@template.review.publish(page, context, selection.to())`, selector = @`
+    <form class="row" action="${context.url()}/files" autocomplete="off" data-submit-on-change>
+      <select name="from" aria-label="Old side">
+        @for(int number = 0; number <= context.currentRevision(); number++)
+          <option value="${number}" selected="${number == selection.from()}">${number == 0 ? "Base" : "Revision " + number}</option>
+        @endfor
+      </select>
+      <span aria-hidden="true">→</span>
+      <select name="to" aria-label="New side">
+        @for(int number = 1; number <= context.currentRevision(); number++)
+          <option value="${number}" selected="${number == selection.to()}">Revision ${number}</option>
+        @endfor
+      </select>
+      <noscript><button class="button">Compare</button></noscript>
+    </form>
+    @if(!selection.startsAtBase())
+      <span class="badge info">changes from rebases are hidden</span>
+    @endif
+  `)
+  <template id="new-comment">
+    <form method="post" action="${context.url()}/threads" class="new-comment card card-body stack tight">
+      <input type="hidden" name="from" value="${selection.from()}">
+      <input type="hidden" name="to" value="${selection.to()}">
+      <input type="hidden" name="path">
+      <input type="hidden" name="side">
+      <input type="hidden" name="start_line">
+      <input type="hidden" name="line">
+      <p class="muted small">New comment on <span data-range></span></p>
+      @template.ui.editor(page = page, label = "Write a comment", tools = @`<button type="button" class="link-button" data-suggest>Suggest a change</button>`, buttons = @`
+        <button type="button" class="button" data-cancel-comment>Cancel</button>
+        <button class="button">Comment now</button>
+        <button class="button primary" name="draft">Save draft</button>
+      `)
+    </form>
+  </template>
+`)

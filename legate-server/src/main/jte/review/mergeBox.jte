@@ -1,0 +1,69 @@
+@import static dev.legate.server.web.page.Formats.formatConstant
+@import static dev.legate.server.web.page.Formats.formatCount
+@import static dev.legate.server.web.page.Formats.formatSentence
+@import dev.legate.core.proto.AutoMerge
+@import dev.legate.core.proto.CommitStatus
+@import dev.legate.core.proto.Review
+@import dev.legate.core.proto.ReviewUser
+@import dev.legate.core.review.MergeBlocker
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.auth.Permission
+@import dev.legate.server.merge.MergeCheck
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Urls
+@import dev.legate.server.web.review.ConversationView
+@import dev.legate.server.web.review.Mark
+@import dev.legate.server.web.review.ReviewContext
+@import dev.legate.server.web.review.ThreadView
+@import java.util.List
+@param Page page
+@param ReviewContext context
+@param ConversationView conversation
+!{Review review = context.review();}
+!{MergeCheck check = conversation.mergeCheck();}
+!{Mark state = check == null ? Mark.of(review) : check.isMergeable() ? new Mark("check", "success", "Ready to merge") : new Mark("lock", "warning", "Cannot merge yet");}
+!{List<ThreadView> unresolved = conversation.listUnresolvedThreads();}
+<section id="merge" class="card merge-box ${state.tone()}">
+  <div class="card-header">@template.ui.icon(state.icon()) <h2>${state.text()}</h2></div>
+  <ul class="item-list compact">
+    @if(check == null)
+      <li>${state.text()} by ${review.getClosedBy().getLogin()} @template.review.stamp(page, context, review.getClosed())</li>
+    @else
+      @for(MergeBlocker blocker : check.blockers())
+        <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${formatSentence(blocker.message())}</span></li>
+      @endfor
+      @if(check.tally().getApproversCount() > 0)
+        <li>
+          <span class="toned success">@template.ui.icon("check")</span>
+          <span class="grow">Approved by ${String.join(", ", check.tally().getApproversList().stream().map(ReviewUser::getLogin).toList())}</span>
+        </li>
+      @endif
+    @endif
+    @for(CommitStatus status : context.reviews().listLatestStatuses(Reviews.getHeadId(review)))
+      !{Mark result = Mark.of(status);}
+      <li>
+        <span class="toned ${result.tone()}">@template.ui.icon(result.icon())</span>
+        <span class="grow"><strong>${status.getContext()}</strong> ${result.text()} <span class="muted">${status.getDescription().isEmpty() ? "" : "· " + status.getDescription()}</span></span>
+        @template.review.stamp(page, context, status.getCreated())
+        @if(Urls.isHttpUrl(status.getTargetUrl()))
+          <a href="${status.getTargetUrl()}" rel="nofollow">Details</a>
+        @endif
+      </li>
+    @endfor
+    @if(!unresolved.isEmpty())
+      <li><span class="muted">@template.ui.icon("comment")</span><a href="#${unresolved.getFirst().elementId()}">${formatCount(unresolved.size(), "unresolved thread")}</a></li>
+    @endif
+    @for(AutoMerge autoMerge : context.reviews().listAutoMerges(review))
+      <li>
+        <span class="toned info">@template.ui.icon("clock")</span>
+        <span class="grow">Not merged yet: ${autoMerge.getUser().getLogin()} asked to ${formatConstant(autoMerge.getOptions().getMethod())} revision ${autoMerge.getRevision()} when it is ready. A new revision cancels this.</span>
+        @if(context.mayEdit())
+          @template.ui.form(page = page, action = context.url() + "/auto-merge/cancel", content = @`<button class="button small">Cancel request</button>`)
+        @endif
+      </li>
+    @endfor
+  </ul>
+  @if(check != null && page.access().has(Permission.WRITE))
+    <div class="card-footer">@template.review.mergeForm(page, context, check)</div>
+  @endif
+</section>

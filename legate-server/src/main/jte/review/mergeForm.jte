@@ -1,0 +1,38 @@
+@import static dev.legate.server.web.page.Formats.formatCount
+@import dev.legate.core.proto.Review
+@import dev.legate.core.review.MergeBlocker
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.merge.MergeCheck
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.review.ReviewContext
+@param Page page
+@param ReviewContext context
+@param MergeCheck check
+!{Review review = context.review();}
+!{boolean waitsOnlyForStack = !check.isMergeable() && check.blockers().stream().allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.DEPENDENCY);}
+@template.ui.form(page = page, action = context.url() + "/merge", layout = "row", content = @`
+  <input type="hidden" name="expected_head" value="${Reviews.getHeadId(review)}">
+  @if(waitsOnlyForStack)
+    <button class="button primary" formaction="${context.url()}/merge-stack">@template.ui.icon("merge") Merge ${formatCount(context.reviews().listOpenDependencies(review).size() + 1, "review")} in order</button>
+  @else
+    <button class="button primary" disabled="${!check.isMergeable()}">@template.ui.icon("merge") Merge</button>
+  @endif
+  @if(!check.isMergeable() && context.reviews().listAutoMerges(review).isEmpty())
+    <button class="button" formaction="${context.url()}/auto-merge">Merge when ready</button>
+  @endif
+  <select name="merge_method" aria-label="Merge method">
+    <option value="merge">Merge commit</option>
+    <option value="squash">Squash</option>
+    <option value="rebase">Rebase</option>
+  </select>
+  @if(Reviews.followsBranch(review))
+    <label class="choice"><input type="checkbox" name="delete_source_branch" value="true" checked="${review.getDeleteSourceBranch()}">Delete the branch</label>
+  @endif
+  <details class="disclosure push-right">
+    <summary class="link-button">Edit commit message</summary>
+    <div class="stack tight">
+      <input name="commit_title" aria-label="Commit title" placeholder="Default title">
+      <textarea name="commit_message" aria-label="Commit message" placeholder="Default message"></textarea>
+    </div>
+  </details>
+`)

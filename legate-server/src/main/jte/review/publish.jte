@@ -1,0 +1,45 @@
+@import static dev.legate.server.web.page.Formats.formatCount
+@import dev.legate.core.proto.ReviewDraft
+@import dev.legate.core.proto.Verdict
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.auth.Permission
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.review.ReviewContext
+@param Page page
+@param ReviewContext context
+@param int revision
+!{ReviewDraft draft = context.draft();}
+!{boolean mayVote = Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE) && !context.isCurrentUser(context.review().getAuthor());}
+!{Verdict savedVerdict = draft.getRevision() == revision ? draft.getVerdict() : Verdict.NO_VERDICT;}
+<details class="menu">
+  <summary id="review-menu" class="button primary" data-shortcut="a" data-live>
+    Review
+    @if(draft.getCommentsCount() > 0)
+      <span class="badge warning">${formatCount(draft.getCommentsCount(), "draft")}</span>
+    @endif
+    @if(draft.getVerdict() != Verdict.NO_VERDICT)
+      <span class="badge warning">unsent vote</span>
+    @endif
+    @template.ui.icon("chevron")
+  </summary>
+  <div class="menu-panel form">
+    @template.ui.form(page = page, action = context.url() + "/drafts/publish", layout = "stack tight", content = @`
+      <h2>Review revision ${revision}</h2>
+      <input type="hidden" name="revision" value="${revision}">
+      @if(mayVote)
+        <div role="radiogroup" aria-label="Vote">
+          <label class="choice"><input type="radio" name="verdict" value="no_verdict" checked="${savedVerdict == Verdict.NO_VERDICT}">No vote</label>
+          <label class="choice"><input type="radio" name="verdict" value="approve" checked="${savedVerdict == Verdict.APPROVE}">Approve</label>
+          <label class="choice"><input type="radio" name="verdict" value="request_changes" checked="${savedVerdict == Verdict.REQUEST_CHANGES}">Request changes</label>
+        </div>
+        @if(!page.isReachable(context.owner()))
+          <p class="notice warning">Comments publish now, but a vote needs ${context.owner()}, which is unreachable. If you vote, everything is kept as your draft.</p>
+        @endif
+      @endif
+      @template.ui.editor(page = page, label = "Summary", value = draft.getBody(), buttons = @`
+        <button class="button primary">Publish review</button>
+        <button class="button" formaction="${context.url()}/drafts/discard" data-confirm="Discard all your drafts on this review?">Discard drafts</button>
+      `)
+    `)
+  </div>
+</details>

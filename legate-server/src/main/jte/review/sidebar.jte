@@ -1,0 +1,116 @@
+@import static dev.legate.server.web.page.Formats.formatCurrent
+@import dev.legate.core.proto.Attention
+@import dev.legate.core.proto.Review
+@import dev.legate.core.proto.ReviewUser
+@import dev.legate.core.review.Reviews
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Urls
+@import dev.legate.server.web.review.ConversationView
+@import dev.legate.server.web.review.Mark
+@import dev.legate.server.web.review.ReviewContext
+@import java.util.List
+@param Page page
+@param ReviewContext context
+@param ConversationView conversation
+!{Review review = context.review();}
+!{String editUrl = context.url() + "/edit";}
+!{boolean disabled = !page.isReachable(context.owner());}
+!{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
+!{List<Review> stack = context.reviews().listStack(review);}
+<div class="sidebar stack">
+  @if(context.mayEdit())
+    @template.ui.unreachable(page, context.owner(), "Changing this review")
+  @endif
+  @if(stack.size() > 1)
+    <section class="stack tight">
+      <h2 class="caption">Stack, merged from the bottom</h2>
+      <ol class="plain-list review-stack">
+        @for(Review member : stack.reversed())
+          <li aria-current="${formatCurrent(member.getNumber() == review.getNumber())}">
+            @template.review.stateIcon(Mark.of(member))
+            <a href="${Urls.toReview(page.access().project(), member.getNumber())}">#${member.getNumber()} ${member.getTitle()}</a>
+          </li>
+        @endfor
+      </ol>
+    </section>
+  @endif
+  <section id="reviewers" class="stack tight">
+    <h2 class="caption">Reviewers</h2>
+    @for(ReviewUser reviewer : conversation.listReviewers(review))
+      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+        @template.review.reviewer(page, reviewer, conversation.findVote(reviewer).orElse(null), editable)
+      `)
+    @else
+      <p class="muted">None yet.</p>
+    @endfor
+    @if(editable)
+      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+        <input class="grow" name="add_reviewers" aria-label="Add reviewers" placeholder="Add reviewers" required>
+        <button class="button">Add</button>
+      `)
+    @endif
+  </section>
+  @if(Reviews.isOpen(review))
+    <section class="stack tight">
+      <h2 class="caption">Waiting for</h2>
+      @for(Attention attention : context.reviews().listAttention(context.number()))
+        !{String login = attention.getUser().getLogin();}
+        @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
+          @template.ui.avatar(login)
+          <span class="grow"><strong>${login}</strong> <span class="muted small">${attention.getReason()}</span></span>
+          @if(editable || context.isCurrentUser(attention.getUser()))
+            <button class="link-button" name="login" value="${login}" aria-label="Stop waiting for ${login}" title="Stop waiting for ${login}">@template.ui.icon("cross")</button>
+          @endif
+        `)
+      @else
+        <p class="muted">Nobody.</p>
+      @endfor
+      @if(editable)
+        @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
+          <input class="grow" name="login" aria-label="Wait for a user" placeholder="Wait for a user" required>
+          <button class="button" name="required" value="true">Add</button>
+        `)
+      @endif
+    </section>
+  @endif
+  <section id="labels" class="stack tight">
+    <h2 class="caption">Labels</h2>
+    @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+      @for(String label : review.getLabelsList())
+        <span class="badge accent">
+          ${label}
+          @if(context.mayEdit())
+            <button class="link-button" name="remove_label" value="${label}" aria-label="Remove the label ${label}">@template.ui.icon("cross")</button>
+          @endif
+        </span>
+      @else
+        <span class="muted">None yet.</span>
+      @endfor
+    `)
+    @if(context.mayEdit())
+      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+        <input class="grow" name="add_labels" aria-label="Add labels" placeholder="Add labels" required>
+        <button class="button">Add</button>
+      `)
+    @endif
+    @if(!review.getTopic().isEmpty())
+      <p class="muted">Topic <span class="ref">${review.getTopic()}</span></p>
+    @endif
+  </section>
+  <section class="stack tight">
+    <h2 class="caption">Check out</h2>
+    @template.ui.copyField("git fetch origin pull/" + review.getNumber() + "/head && git checkout FETCH_HEAD")
+  </section>
+  @if(context.mayEdit() && review.getState() != Review.State.MERGED)
+    <section>
+      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+        @if(Reviews.isOpen(review))
+          <button class="button" name="draft" value="${String.valueOf(!review.getDraft())}">${review.getDraft() ? "Mark as ready" : "Mark as draft"}</button>
+          <button class="button danger" name="closed" value="true">Close review</button>
+        @else
+          <button class="button" name="closed" value="false">Reopen review</button>
+        @endif
+      `)
+    </section>
+  @endif
+</div>

@@ -1,0 +1,7 @@
+import "./comments.js";
+import "./controls.js";
+import "./diff.js";
+import "./editor.js";
+import "./forms.js";
+import "./highlight.js";
+import "./shortcuts.js";
