@@ -108,7 +108,7 @@ public final class Links {
 
   private synchronized void updateLinks(ProjectView catalog) {
     List<String> peers = site.loadTopology().listPeers();
-    for (PeerLink link : linksByPeer.values()) {
+    for (PeerLink link : List.copyOf(linksByPeer.values())) {
       if (!peers.contains(link.peer())
           || !link.addresses().equals(getAddresses(catalog, link.peer()))) {
         linksByPeer.remove(link.peer());

@@ -1,0 +1,244 @@
+package dev.legate.cli.site;
+
+import static dev.legate.cli.client.RestClient.encode;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.CommandException;
+import dev.legate.cli.client.ClientOptions;
+import dev.legate.cli.client.Column;
+import dev.legate.cli.client.RestClient;
+import java.io.Console;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code legate site} commands. */
+@Command(name = "site", description = "Monitor replication, and add, verify and retire sites.")
+public final class SiteCommand {
+  private static final String STATUS_PATH = "/api/legate/v1/status";
+  private static final String SITES_PATH = "/api/legate/v1/sites";
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  @Command(name = "status", description = "Show this site's links and what it has yet to deliver.")
+  void showStatus(
+      @Mixin ClientOptions options,
+      @Option(names = "--wait", description = "Show progress until the backlog is empty.")
+          boolean wait)
+      throws InterruptedException {
+    if (wait) {
+      awaitDrain(options, _ -> true);
+    }
+    JsonNode status = options.createClient().get(STATUS_PATH);
+    options.printResult(
+        status,
+        "%s (%s)%s"
+            .formatted(
+                status.path("site").asText(),
+                status.path("role").asText(),
+                status.path("recovering").asBoolean()
+                    ? " is read-only until it has recovered from its peers"
+                    : ""));
+    if (options.isJson()) {
+      return;
+    }
+    options.printTable(
+        status.path("peers"),
+        Column.of("PEER", "/site"),
+        new Column(
+            "LINK",
+            peer ->
+                peer.path("connected").asBoolean()
+                    ? "up, %d ms".formatted(peer.path("roundTripMillis").asLong())
+                    : "down"),
+        Column.of("SINCE", "/since"),
+        Column.of("RECORDS", "/pendingRecords"),
+        new Column(
+            "BACKLOG", peer -> DrainProgress.formatBytes(peer.path("pendingBytes").asLong())),
+        new Column(
+            "RATE", peer -> DrainProgress.formatBytes(peer.path("bytesPerSecond").asLong()) + "/s"),
+        new Column("REMAINING", DrainProgress::formatRemaining));
+    for (JsonNode stream : status.path("stoppedStreams")) {
+      options.getOut().println(describeStoppedStream(stream));
+    }
+  }
+
+  @Command(name = "list", description = "List the sites of the installation.")
+  void listSites(@Mixin ClientOptions options) {
+    options.printTable(
+        options.createClient().get(SITES_PATH).path("sites"),
+        Column.of("SITE", "/site"),
+        Column.of("ROLE", "/role"),
+        Column.of("INCARNATION", "/incarnation"));
+  }
+
+  @Command(
+      name = "add",
+      description = "Add a replica, and wait until it has every project. Run at the primary.")
+  void addSite(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "SITE") String site,
+      @Parameters(
+              paramLabel = "NODE=HOST:PORT",
+              description = "The RPC address at which the primary reaches each node.")
+          @Nullable Map<String, String> addresses,
+      @Option(names = "--no-wait", description = "Return while the copy continues.") boolean noWait)
+      throws InterruptedException {
+    JsonNode sites =
+        options
+            .createClient()
+            .put(
+                SITES_PATH + "/" + encode(site),
+                Map.of("addresses", requireNonNullElse(addresses, Map.of())));
+    if (noWait) {
+      options.printResult(
+          sites, "Added %s. `legate site status` shows the progress of the copy.".formatted(site));
+      return;
+    }
+    sites = awaitProjectUpdates(options);
+    awaitDrain(options, peer -> peer.path("site").asText().equals(site));
+    options.printResult(sites, "Added %s, which now has every project.".formatted(site));
+  }
+
+  @Command(
+      name = "retire",
+      description =
+          "Revoke all leases of a replica that is destroyed for good. This cannot be undone. Run at the primary.")
+  void retireSite(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "SITE") String site,
+      @Option(
+              names = "--confirm",
+              paramLabel = "SITE",
+              required = true,
+              description = "The site's name, again.")
+          String confirmation)
+      throws InterruptedException {
+    options
+        .createClient()
+        .post(SITES_PATH + "/" + encode(site) + "/retire", Map.of("confirm", confirmation));
+    // A recovering primary retires the site as the last step of its recovery.
+    awaitRecovery(options);
+    options.printResult(
+        awaitProjectUpdates(options),
+        "Retired %1$s. If it returns, its undelivered pushes go to refs/rescue/%1$s/."
+            .formatted(site));
+  }
+
+  @Command(
+      name = "verify",
+      description = "Compare the refs of every project with each peer. Exits with 1 if any differ.")
+  int verifyProjects(@Mixin ClientOptions options) {
+    RestClient client = options.createClient();
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    ArrayNode problems = report.putArray("problems");
+    Multiset<String> verdicts = HashMultiset.create();
+    for (JsonNode peer : client.get(STATUS_PATH).path("peers")) {
+      String site = peer.path("site").asText();
+      String path = SITES_PATH + "/" + encode(site) + "/verify";
+      for (JsonNode page = client.post(path, null);
+          !page.isEmpty();
+          page =
+              client.post(
+                  path + "?after=" + page.path(page.size() - 1).path("id").asLong(), null)) {
+        for (JsonNode project : page) {
+          String verdict = project.path("result").asText();
+          verdicts.add(verdict);
+          if (verdict.equals("different") || verdict.equals("stopped")) {
+            problems.add(((ObjectNode) project).put("peer", site));
+          }
+        }
+      }
+    }
+    options.printResult(
+        report.put("equal", verdicts.count("equal")).put("inTransit", verdicts.count("in_transit")),
+        "%d equal, %d not compared because records are in transit, %d different or stopped."
+            .formatted(verdicts.count("equal"), verdicts.count("in_transit"), problems.size()));
+    if (!problems.isEmpty() && !options.isJson()) {
+      options.printTable(
+          problems,
+          Column.of("PROJECT", "/project"),
+          Column.of("PEER", "/peer"),
+          Column.of("RESULT", "/result"),
+          Column.of("REASON", "/reason"));
+    }
+    return problems.isEmpty() ? 0 : 1;
+  }
+
+  @Command(
+      name = "recover",
+      description =
+          "After a rollback of all of this site's disks, get its lost records from its peers.")
+  void recoverSite(@Mixin ClientOptions options) throws InterruptedException {
+    options.createClient().post("/api/legate/v1/recovery", null);
+    options.getErr().println("The site is read-only until it has the records of all its peers.");
+    options.printResult(
+        awaitRecovery(options), "The site accepts writes again. Run `legate site verify` next.");
+  }
+
+  @Command(
+      name = "resume",
+      description = "Retry the replication of a project that is stopped at this site.")
+  void resumeProject(
+      @Mixin ClientOptions options, @Parameters(paramLabel = "OWNER/NAME") String project) {
+    options.printResult(
+        options.createClient().post(LeaseCommand.toProjectPath(project) + "/outbox/resume", null),
+        "Resumed %s. It stops again if the cause remains.".formatted(project));
+  }
+
+  private static void awaitDrain(ClientOptions options, Predicate<JsonNode> peerFilter)
+      throws InterruptedException {
+    RestClient client = options.createClient();
+    Console console = System.console();
+    DrainProgress progress =
+        new DrainProgress(options.getErr(), console != null && console.isTerminal());
+    while (true) {
+      JsonNode status = client.get(STATUS_PATH);
+      if (progress.update(status.path("peers").valueStream().filter(peerFilter).toList())) {
+        return;
+      }
+      if (!status.path("stoppedStreams").isEmpty()) {
+        throw new CommandException(describeStoppedStream(status.path("stoppedStreams").path(0)));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static JsonNode awaitProjectUpdates(ClientOptions options) throws InterruptedException {
+    return pollUntil(options, SITES_PATH, sites -> sites.path("outdatedProjects").asLong() == 0);
+  }
+
+  @CanIgnoreReturnValue
+  private static JsonNode awaitRecovery(ClientOptions options) throws InterruptedException {
+    return pollUntil(options, STATUS_PATH, status -> !status.path("recovering").asBoolean());
+  }
+
+  /** Has no timeout: the work continues on the server, and the operator can interrupt the wait. */
+  private static JsonNode pollUntil(
+      ClientOptions options, String path, Predicate<JsonNode> condition)
+      throws InterruptedException {
+    RestClient client = options.createClient();
+    JsonNode response = client.get(path);
+    while (!condition.test(response)) {
+      Thread.sleep(POLL_INTERVAL);
+      response = client.get(path);
+    }
+    return response;
+  }
+
+  private static String describeStoppedStream(JsonNode stream) {
+    return "Replication of %s is stopped: %s"
+        .formatted(stream.path("project").asText(), stream.path("reason").asText());
+  }
+}

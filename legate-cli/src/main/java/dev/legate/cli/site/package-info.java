@@ -1,0 +1,2 @@
+/** The {@code legate site} and {@code legate lease} commands. */
+package dev.legate.cli.site;

@@ -1,0 +1,60 @@
+package dev.legate.server.site;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.RefNames;
+import dev.legate.server.http.Json;
+import java.time.Instant;
+
+/** Describes which site owns a name, and why. */
+final class LeaseJson {
+  private LeaseJson() {}
+
+  static ObjectNode describe(ProjectView view, String scope) {
+    Lease row = view.leases().findLongestMatch(scope);
+    boolean hasRow = !row.getScope().isEmpty();
+    return Json.object()
+        .put("scope", scope)
+        .put("site", row.getSite())
+        .put("matchedScope", hasRow ? row.getScope() : null)
+        .put("epoch", row.getEpoch())
+        .put("since", hasRow ? Instant.ofEpochMilli(row.getSinceMillis()).toString() : null)
+        .put("pinnedTo", view.leases().findPin(scope).map(LeasePin::getSite).orElse(null))
+        .put("reason", explainOwner(view, scope, row));
+  }
+
+  private static String explainOwner(ProjectView view, String scope, Lease row) {
+    if (Scopes.isReview(scope)) {
+      return row.getScope().isEmpty()
+          ? "no such scope; a review with a source branch follows that branch's lease"
+          : "the review has its own lease";
+    }
+    if (!Scopes.isBranchScope(scope)) {
+      return "refs outside refs/heads always belong to the primary";
+    }
+    if (view.isProtected(scope)) {
+      return "protected branches always belong to the primary";
+    }
+    if (row.getScope().isEmpty()) {
+      return "no lease covers the name, so it belongs to the primary";
+    }
+    if (Scopes.isSiteScope(view, row.getScope())) {
+      return "new names under %s/ are reserved for that site"
+          .formatted(RefNames.shortenBranch(row.getScope()));
+    }
+    if (!row.getScope().equals(scope)) {
+      return "the lease of %s confers the right to create it".formatted(row.getScope());
+    }
+    RefState ref = view.refs().getState(scope);
+    if (ref.getVersion() == 0) {
+      return "the lease confers the right to create branches in the scope";
+    }
+    return ref.getObjectId().isEmpty()
+        ? "the lease outlives the deleted branch"
+        : "the branch has its own lease";
+  }
+}

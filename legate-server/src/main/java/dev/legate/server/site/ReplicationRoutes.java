@@ -1,0 +1,165 @@
+package dev.legate.server.site;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+import static dev.legate.server.site.SiteModule.PROJECT_PATH;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.policy.ActivityAnalysis;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectActivity;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.core.proto.ReviewRate;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.RefNames;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.time.Instant;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** How far one project's writes have travelled, and the review numbers that each site holds. */
+final class ReplicationRoutes {
+  private static final int MAX_RESERVE = 1_000_000;
+
+  private record ReserveBody(int count) {}
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+
+  ReplicationRoutes(SiteCluster cluster, Federation federation) {
+    this.cluster = cluster;
+    this.federation = federation;
+  }
+
+  void register(Routes routes) {
+    AccessRule reader = AccessRule.project(Permission.READ);
+    AccessRule administrator = AccessRule.project(Permission.ADMIN);
+    routes.get(PROJECT_PATH + "/ref-history", reader, this::listRefHistory);
+    routes.get(PROJECT_PATH + "/outbox", reader, this::getOutbox);
+    routes.post(PROJECT_PATH + "/outbox/resume", administrator, this::resumeStreams);
+    routes.get(PROJECT_PATH + "/number-reserves", reader, this::listNumberReserves);
+    routes.put(PROJECT_PATH + "/number-reserves/{site}", administrator, this::reserveNumbers);
+  }
+
+  private void listRefHistory(RequestContext request) {
+    String ref =
+        request
+            .queryParam("ref")
+            .orElseThrow(() -> HttpError.invalid("the ref parameter is required"));
+    String name = ref.startsWith("refs/") ? ref : RefNames.BRANCH_PREFIX + ref;
+    PageRequest page = request.page();
+    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      ProjectView view = project.view();
+      request.setPageLinks(Ints.saturatedCast(view.refs().getState(name).getVersion()));
+      request.respond(
+          view.refs().listHistory(name, page.offset() + 1L, page.size()).stream()
+              .map(entry -> describeUpdate(view, entry))
+              .toList());
+    }
+  }
+
+  private static ObjectNode describeUpdate(ProjectView view, RefHistoryEntry entry) {
+    return Json.object()
+        .put("version", entry.getVersion())
+        .put("oldId", formatId(entry.getOldId()))
+        .put("newId", formatId(entry.getNewId()))
+        .put("site", entry.getSite())
+        .put("user", entry.getUser())
+        .put("final", view.isFinal(entry.getSite(), entry.getSequence()))
+        .put("time", Instant.ofEpochMilli(entry.getTimeMillis()).toString());
+  }
+
+  /** As in Git's protocol, the zero ID stands for a ref that does not exist. */
+  private static String formatId(String objectId) {
+    return objectId.isEmpty() ? ObjectId.zeroId().name() : objectId;
+  }
+
+  private void getOutbox(RequestContext request) {
+    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      LogState log = project.view().log().state();
+      ObjectNode json = Json.object().put("streamFault", Strings.emptyToNull(log.getStreamFault()));
+      ObjectNode applied = json.putObject("applied");
+      log.getApplied().getHeadsMap().forEach((site, head) -> applied.put(site, head.getSequence()));
+      ArrayNode peers = json.putArray("peers");
+      log.getOutboxesMap()
+          .forEach((peer, outbox) ->
+              peers
+                  .addObject()
+                  .put("site", peer)
+                  .put("pendingRecords", outbox.getPendingRecords())
+                  .put("pendingBytes", outbox.getPendingBytes()));
+      request.respond(json);
+    }
+  }
+
+  private void resumeStreams(RequestContext request) {
+    request.principal().requireSiteAdmin();
+    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      if (project.view().log().state().getRolledBack()) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "this site was rolled back, so new writes would reuse numbers; run `legate site recover`");
+      }
+    }
+    requireAccepted(
+        federation.execute(request.access().newCommand("").setClearStreamFault(true).build()));
+    getOutbox(request);
+  }
+
+  private void listNumberReserves(RequestContext request) {
+    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      ProjectState state = project.view().state();
+      ProjectActivity activity = ActivityAnalysis.readActivity(project.view());
+      request.respond(
+          state.getSitesList().stream()
+              .filter(site -> !site.getRetired() && !site.getName().equals(state.getPrimary()))
+              .map(site -> describeReserve(site, activity))
+              .toList());
+    }
+  }
+
+  /** Only the primary estimates rates, so the last two fields are null at a replica. */
+  private static ObjectNode describeReserve(SiteState site, ProjectActivity activity) {
+    int reservedCount = ReviewNumbers.countReserved(site);
+    Optional<Double> peakPerHour =
+        Optional.ofNullable(activity.getReviewRatesBySiteMap().get(site.getName()))
+            .map(ReviewRate::getPeakPerHour);
+    return Json.object()
+        .put("site", site.getName())
+        .put("reserved", reservedCount)
+        .put("overflow", ReviewNumbers.countNumbers(site.getOverflowNumbers()))
+        .put("peakReviewsPerHour", peakPerHour.orElse(null))
+        .put("reserveHours", peakPerHour.map(peak -> reservedCount / peak).orElse(null));
+  }
+
+  private void reserveNumbers(RequestContext request) {
+    int count = request.readBody(ReserveBody.class).count();
+    if (count < 1 || count > MAX_RESERVE) {
+      throw HttpError.invalid(
+          "count must be from 1 to %d, but is %d".formatted(MAX_RESERVE, count));
+    }
+    ReserveNumbers.Builder reserve =
+        ReserveNumbers.newBuilder().setSite(request.pathParam("site")).setCount(count);
+    requireAccepted(
+        federation.execute(
+            request.access().newCommand(request.requestId()).setReserveNumbers(reserve).build()));
+    listNumberReserves(request);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.legate.server.site;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.server.site.SiteModule.API_PATH;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.SiteState;
+import dev.legate.federation.FederationNode;
+import dev.legate.federation.SiteStatus;
+import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The status of this site, and the administration of the installation's sites. */
+final class SiteRoutes {
+  private record AddSiteBody(@Nullable Map<String, String> addresses) {}
+
+  private record RetireSiteBody(@Nullable String confirm) {}
+
+  private final FederationNode federation;
+  private final Catalog catalog;
+
+  SiteRoutes(FederationNode federation, Catalog catalog) {
+    this.federation = federation;
+    this.catalog = catalog;
+  }
+
+  void register(Routes routes) {
+    routes.get(API_PATH + "/status", AccessRule.AUTHENTICATED, this::getStatus);
+    routes.get(API_PATH + "/sites", AccessRule.AUTHENTICATED, this::listSites);
+    routes.put(API_PATH + "/sites/{site}", AccessRule.SITE_ADMIN, this::addSite);
+    routes.post(API_PATH + "/sites/{site}/retire", AccessRule.SITE_ADMIN, this::retireSite);
+    routes.post(API_PATH + "/sites/{site}/verify", AccessRule.SITE_ADMIN, this::verifyProjects);
+    routes.post(API_PATH + "/recovery", AccessRule.SITE_ADMIN, this::startRecovery);
+  }
+
+  private void getStatus(RequestContext request) {
+    SiteStatus status = federation.status();
+    ObjectNode json =
+        Json.object()
+            .put("site", status.site())
+            .put("role", status.primary() ? "primary" : "replica")
+            .put("recovering", status.recovering());
+    json.putArray("peers").addAll(status.peers().stream().map(SiteRoutes::toJson).toList());
+    // The names of private projects are not for every user.
+    if (request.principal().isSiteAdmin()) {
+      ArrayNode stopped = json.putArray("stoppedStreams");
+      for (SiteStatus.StoppedStream stream : status.stoppedStreams()) {
+        stopped
+            .addObject()
+            .put("project", getProjectName(stream.projectId()))
+            .put("reason", stream.reason());
+      }
+    }
+    request.respond(json);
+  }
+
+  private static ObjectNode toJson(SiteStatus.Peer peer) {
+    return Json.object()
+        .put("site", peer.link().site())
+        .put("connected", peer.link().connected())
+        .put("since", peer.link().since().toString())
+        .put("roundTripMillis", peer.link().roundTripTime().toMillis())
+        .put("pendingRecords", peer.pendingRecords())
+        .put("pendingBytes", peer.pendingBytes())
+        .put("pendingProjects", peer.pendingProjects())
+        .put("lagMillis", peer.lag().toMillis())
+        .put("recordsPerSecond", peer.recordsPerSecond())
+        .put("bytesPerSecond", Math.round(peer.bytesPerSecond()))
+        .put(
+            "secondsRemaining", peer.estimateTimeRemaining().map(Duration::toSeconds).orElse(null));
+  }
+
+  private void listSites(RequestContext request) {
+    ObjectNode json = Json.object();
+    ArrayNode sites = json.putArray("sites");
+    for (SiteState site : federation.membership().listSites()) {
+      String activeRole = site.getName().equals(federation.primary()) ? "primary" : "replica";
+      sites
+          .addObject()
+          .put("site", site.getName())
+          .put("role", site.getRetired() ? "retired" : activeRole)
+          .put("incarnation", site.getIncarnation());
+    }
+    request.respond(json.put("outdatedProjects", federation.membership().countOutdatedProjects()));
+  }
+
+  private void addSite(RequestContext request) {
+    Map<String, String> addresses =
+        requireNonNullElse(request.readBody(AddSiteBody.class).addresses(), Map.of());
+    if (addresses.values().stream().anyMatch(Objects::isNull)) {
+      throw HttpError.invalid("each value of addresses must be host:port");
+    }
+    federation
+        .membership()
+        .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
+    listSites(request);
+  }
+
+  private void retireSite(RequestContext request) {
+    String site = request.pathParam("site");
+    if (!site.equals(request.readBody(RetireSiteBody.class).confirm())) {
+      throw HttpError.invalid("retirement cannot be undone; set confirm to the site's name");
+    }
+    federation.membership().retireSite(request.principal().toActor(), site);
+    listSites(request);
+  }
+
+  private void verifyProjects(RequestContext request) {
+    Long afterId = Longs.tryParse(request.queryParam("after").orElse("-1"));
+    if (afterId == null) {
+      throw HttpError.badRequest("after must be a project ID");
+    }
+    ArrayNode json = Json.array();
+    for (SiteVerifier.Result result :
+        federation.verifier().verifyPage(request.pathParam("site"), afterId)) {
+      json.addObject()
+          .put("id", result.projectId())
+          .put("project", getProjectName(result.projectId()))
+          .put("result", result.verdict().name().toLowerCase(Locale.ROOT))
+          .put("reason", Strings.emptyToNull(result.streamFault()));
+    }
+    request.respond(json);
+  }
+
+  private void startRecovery(RequestContext request) {
+    federation.recovery().announceRestore();
+    request.respond(202, Json.object().put("recovering", true));
+  }
+
+  private String getProjectName(long projectId) {
+    return projectId == CATALOG_ID
+        ? "(catalog)"
+        : catalog
+            .view()
+            .findProject(projectId)
+            .map(CatalogNames::formatFullName)
+            .orElse("#" + projectId);
+  }
+}
