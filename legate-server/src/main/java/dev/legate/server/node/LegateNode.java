@@ -1,0 +1,130 @@
+package dev.legate.server.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.ClusterNode;
+import dev.legate.federation.FederationNode;
+import dev.legate.server.catalog.CatalogModule;
+import dev.legate.server.config.NodeConfig;
+import dev.legate.server.diff.DiffService;
+import dev.legate.server.git.GitModule;
+import dev.legate.server.http.AccessControl;
+import dev.legate.server.http.HttpServer;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.NodeStore;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. It creates every module, and closes them in the reverse order. */
+public final class LegateNode implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(LegateNode.class);
+
+  private final NodeConfig config;
+  private final Routes routes = new Routes();
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private volatile boolean stopping;
+
+  private LegateNode(NodeConfig config) {
+    this.config = config;
+  }
+
+  /** Returns once the node listens. It is ready later, when it has caught up with its site. */
+  public static LegateNode start(NodeConfig config) throws IOException {
+    LegateNode node = new LegateNode(config);
+    try {
+      node.startModules();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    logger.info(
+        "Node {} listens on {}:{}", config.node(), config.http().host(), config.http().port());
+    return node;
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  @Override
+  public synchronized void close() {
+    stopping = true;
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        logger.warn("A module failed to stop", e);
+      }
+    }
+  }
+
+  private void startModules() throws IOException {
+    Clock clock = Clock.systemUTC();
+    PrometheusMeterRegistry meters = createMeterRegistry();
+    NodeStore store =
+        closeOnStop(
+            NodeStore.open(config.dataDirectory().resolve("store"), config.storage(), meters));
+    ClusterNode cluster =
+        closeOnStop(ClusterNode.open(config.toNodeSettings(), config.cluster(), store, meters));
+    FederationNode federation =
+        closeOnStop(new FederationNode(config.federation(), cluster, meters, clock));
+
+    CatalogModule catalog =
+        closeOnStop(new CatalogModule(config.catalog(), cluster, federation, meters, clock));
+    DiffService diffs = new DiffService();
+    ReviewModule reviews =
+        closeOnStop(
+            new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
+    GitModule git =
+        new GitModule(config.git(), cluster, federation, reviews.services().uploads(), meters);
+
+    new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
+    git.registerRoutes(routes);
+    catalog.registerRoutes(routes);
+    reviews.registerRoutes(routes);
+
+    AccessControl accessControl =
+        new AccessControl(catalog.authenticator(), catalog.authorizer(), catalog.sessions());
+    HttpServer http =
+        closeOnStop(new HttpServer(config.http(), routes, accessControl, cluster, meters));
+    cluster.start();
+    federation.start();
+    catalog.start();
+    reviews.start();
+    http.start();
+    resources.push(() -> drain(cluster, http));
+  }
+
+  /** Hands over leadership, and serves on until load balancers have seen {@code /readyz} fail. */
+  private void drain(ClusterNode cluster, HttpServer http) {
+    logger.info("Node {} is stopping", config.node());
+    http.startDraining();
+    cluster.drain();
+    Uninterruptibles.sleepUninterruptibly(config.http().drainDelay());
+  }
+
+  private PrometheusMeterRegistry createMeterRegistry() {
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    new JvmMemoryMetrics().bindTo(meters);
+    closeOnStop(new JvmGcMetrics()).bindTo(meters);
+    new ProcessorMetrics().bindTo(meters);
+    new FileDescriptorMetrics().bindTo(meters);
+    new UptimeMetrics().bindTo(meters);
+    return meters;
+  }
+
+  private <T extends AutoCloseable> T closeOnStop(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+}
