@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ProjectCommand.class,
       UserCommand.class,
+      ServerCommand.class,
       LocalCommand.class,
       HelpCommand.class,
     })

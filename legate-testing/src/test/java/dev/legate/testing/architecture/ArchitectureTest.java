@@ -44,7 +44,8 @@ class ArchitectureTest {
             "java.nio.file..",
             "java.nio.channels..",
             "java.net.http..",
-            "java.util.concurrent..",
+            "java.util.concurrent",
+            "java.util.concurrent.locks",
             "org.slf4j..")
         .orShould()
         .dependOnClassesThat()

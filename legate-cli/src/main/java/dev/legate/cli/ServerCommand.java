@@ -1,0 +1,38 @@
+package dev.legate.cli;
+
+import dev.legate.server.config.ConfigException;
+import dev.legate.server.config.NodeConfig;
+import dev.legate.server.node.LegateNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "server", description = "Run one node in the foreground, until SIGTERM.")
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The node's YAML configuration.")
+  private @Nullable Path configFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LegateNode node = LegateNode.start(loadConfig());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private NodeConfig loadConfig() {
+    try {
+      return NodeConfig.load(Objects.requireNonNull(configFile));
+    } catch (ConfigException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}
