@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -92,6 +93,10 @@ public final class HttpServer implements AutoCloseable {
         server -> server.setStopTimeout(config.stopTimeout().toMillis()));
     javalinConfig.jetty.modifyHttpConfiguration(http -> {
       http.setRequestHeaderSize(MAX_HEADER_BYTES);
+      // Paths name Git files, which may contain a backslash. None maps to the local file system.
+      http.setUriCompliance(
+          UriCompliance.LEGACY.with(
+              "GIT_PATHS", UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
       // Git opens a connection for each command, which would fill a new cache every time.
       http.setHeaderCacheSize(0);
     });

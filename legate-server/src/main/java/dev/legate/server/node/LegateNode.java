@@ -10,6 +10,7 @@ import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
+import dev.legate.server.site.SiteModule;
 import dev.legate.storage.NodeStore;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -92,6 +93,9 @@ public final class LegateNode implements AutoCloseable {
     git.registerRoutes(routes);
     catalog.registerRoutes(routes);
     reviews.registerRoutes(routes);
+    new WebModule(config, cluster, federation, catalog, reviews, diffs, clock)
+        .registerRoutes(routes);
+    new SiteModule(cluster, federation, catalog.catalog()).registerRoutes(routes);
 
     AccessControl accessControl =
         new AccessControl(catalog.authenticator(), catalog.authorizer(), catalog.sessions());
