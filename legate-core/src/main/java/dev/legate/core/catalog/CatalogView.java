@@ -148,6 +148,10 @@ public final class CatalogView {
     return tables.list(CatalogTables.TEAMS_BY_SLUG, Key.of(organizationId));
   }
 
+  public Stream<Team> streamTeams() {
+    return stream(CatalogTables.TEAMS, Key.EMPTY, Key.EMPTY, team -> Key.of(team.getId()));
+  }
+
   /** Finds a membership of a team, or of the organization itself if {@code teamId} is 0. */
   public Optional<Membership> findMembership(long userId, long organizationId, long teamId) {
     return tables.find(

@@ -1,11 +1,12 @@
 package dev.legate.server.auth;
 
-import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An OpenID Connect provider.
@@ -17,15 +18,17 @@ public record OidcConfig(
     URI issuer,
     String clientId,
     Path clientSecretFile,
-    List<String> scopes,
-    String loginClaim,
-    String groupsClaim) {
+    @Nullable List<String> scopes,
+    @Nullable String loginClaim,
+    @Nullable String groupsClaim) {
 
   public OidcConfig {
-    requireNonNull(issuer, "catalog.oidc.issuer is required");
-    requireNonNull(clientId, "catalog.oidc.clientId is required");
-    requireNonNull(clientSecretFile, "catalog.oidc.clientSecretFile is required");
+    checkArgument(
+        issuer.toString().matches("https://.+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?(/.*)?"),
+        "issuer must be an https URL: %s",
+        issuer);
     scopes = List.copyOf(requireNonNullElse(scopes, List.of("openid", "profile", "email")));
+    checkArgument(scopes.contains("openid"), "scopes must include openid: %s", scopes);
     loginClaim = requireNonNullElse(loginClaim, "preferred_username");
     groupsClaim = requireNonNullElse(groupsClaim, "groups");
   }

@@ -3,6 +3,9 @@ package dev.legate.server.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -18,6 +21,11 @@ public final class Secrets {
     byte[] bytes = new byte[SECRET_BYTES];
     RANDOM.nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
+  }
+
+  /** Reads a secret from a file, without the byte-order mark or line ending that an editor adds. */
+  public static String readSecret(Path file) throws IOException {
+    return Files.readString(file).replace("\uFEFF", "").strip();
   }
 
   /** A random secret cannot be guessed from its hash, so this needs no salt or key stretching. */

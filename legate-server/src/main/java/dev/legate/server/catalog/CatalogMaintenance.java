@@ -11,7 +11,6 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Secrets;
 import dev.legate.server.auth.TokenScope;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -89,7 +88,7 @@ final class CatalogMaintenance implements AutoCloseable {
 
   /** The file is read only while the catalog is empty, so operators can delete it afterwards. */
   private void createFirstAdmin(CatalogConfig.FirstAdmin admin) throws IOException {
-    String secret = Files.readString(admin.tokenFile()).replace("\uFEFF", "").strip();
+    String secret = Secrets.readSecret(admin.tokenFile());
     if (!TOKEN.matcher(secret).matches()) {
       throw new IOException(
           "catalog.firstAdmin.tokenFile must contain at least 32 printable ASCII characters: "

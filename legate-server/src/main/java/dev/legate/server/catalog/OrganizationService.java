@@ -116,6 +116,17 @@ public final class OrganizationService {
         requestId);
   }
 
+  public static void requireOwner(CatalogView view, Principal caller, long organizationId) {
+    if (!caller.isSiteAdmin()
+        && view.findMembership(caller.id(), organizationId, 0)
+            .filter(Membership::getAdmin)
+            .isEmpty()) {
+      throw new RefusedException(
+          Code.FORBIDDEN, caller.login() + " is not an owner of the organization");
+    }
+    caller.requireScope(TokenScope.ADMIN_ORG);
+  }
+
   private CatalogView readAsMember(Principal caller, long organizationId) {
     CatalogView view = catalog.syncView();
     if (!caller.isSiteAdmin() && view.findMembership(caller.id(), organizationId, 0).isEmpty()) {
@@ -128,16 +139,7 @@ public final class OrganizationService {
   @CanIgnoreReturnValue
   private long executeAsOwner(
       Principal caller, long organizationId, CatalogCommand.Builder command, String requestId) {
-    if (!caller.isSiteAdmin()
-        && catalog
-            .syncView()
-            .findMembership(caller.id(), organizationId, 0)
-            .filter(Membership::getAdmin)
-            .isEmpty()) {
-      throw new RefusedException(
-          Code.FORBIDDEN, caller.login() + " is not an owner of the organization");
-    }
-    caller.requireScope(TokenScope.ADMIN_ORG);
+    requireOwner(catalog.syncView(), caller, organizationId);
     return catalog.execute(caller.toActor(), command, requestId);
   }
 }

@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class BranchRoutes {
   private final ProtectionService protection;
 
-  private record StatusCheck(String context) {
+  record StatusCheck(String context) {
     StatusCheck {
       requireNonNull(context);
     }
   }
 
-  private record RequiredStatuses(List<String> contexts, List<StatusCheck> checks) {
+  record RequiredStatuses(List<String> contexts, List<StatusCheck> checks) {
     RequiredStatuses {
       contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
       checks = List.copyOf(requireNonNullElse(checks, List.of()));

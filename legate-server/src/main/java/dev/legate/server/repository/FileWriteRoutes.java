@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class FileWriteRoutes {
   private final RefWriter writer;
 
-  private record Person(String name, String email) {
+  record Person(String name, String email) {
     Person {
       requireNonNull(name);
       requireNonNull(email);

@@ -1,0 +1,191 @@
+package dev.legate.server.audit;
+
+import static com.google.common.base.Strings.emptyToNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProtectionChange;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.Team;
+import dev.legate.server.http.Json;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Describes the changes of a record that matter to an auditor. No event contains a secret. */
+final class AuditEvents {
+  private final CatalogView catalog;
+
+  AuditEvents(CatalogView catalog) {
+    this.catalog = catalog;
+  }
+
+  List<ObjectNode> describeRecord(ProjectRecord record) {
+    return record.getChangesList().stream().flatMap(this::describeChange).toList();
+  }
+
+  private Stream<ObjectNode> describeChange(Change change) {
+    return switch (change.getKindCase()) {
+      case REF -> Stream.of(describeRef(change.getRef()));
+      case LEASE -> Stream.of(describeLease("lease.assign", change.getLease()));
+      case LEASE_RECALLED -> Stream.of(describeLease("lease.recall", change.getLeaseRecalled()));
+      case PIN ->
+          Stream.of(
+              createEvent("lease.pin")
+                  .put("scope", change.getPin().getScope())
+                  .put("site", change.getPin().getSite()));
+      case PROTECTION -> Stream.of(describeProtection(change.getProtection()));
+      case SITE -> Stream.of(describeSite(change.getSite()));
+      case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
+      case REVIEW -> describeReview(change.getReview());
+      case NUMBERS, LFS_OBJECT, KIND_NOT_SET -> Stream.empty();
+    };
+  }
+
+  private static ObjectNode describeRef(RefChange ref) {
+    String action =
+        ref.getOldId().isEmpty() ? "create" : ref.getNewId().isEmpty() ? "delete" : "update";
+    return createEvent("ref." + action)
+        .put("ref", ref.getName())
+        .put("old_id", emptyToNull(ref.getOldId()))
+        .put("new_id", emptyToNull(ref.getNewId()));
+  }
+
+  private static ObjectNode describeLease(String action, Lease lease) {
+    return createEvent(action)
+        .put("scope", lease.getScope())
+        .put("site", lease.getSite())
+        .put("epoch", lease.getEpoch());
+  }
+
+  private static ObjectNode describeSite(SiteChange change) {
+    String action =
+        switch (change.getKindCase()) {
+          case JOINED_WITH_INDEX -> "join";
+          case INCARNATION -> "restore";
+          case CLOSED -> change.getClosed() ? "close" : "reopen";
+          case RETIRED -> "retire";
+          case RESCUED_SEQUENCE -> "rescue";
+          case KIND_NOT_SET -> "change";
+        };
+    return createEvent("site." + action).put("site", change.getSite());
+  }
+
+  private static ObjectNode describeProtection(ProtectionChange change) {
+    ObjectNode event = createEvent("protection.update");
+    ArrayNode rules = event.putArray("rules");
+    for (ProtectionRule rule : change.getRulesList()) {
+      rules
+          .addObject()
+          .put("pattern", rule.getPattern())
+          .put("required_approvals", rule.getRequiredApprovals())
+          .put("require_code_owners", rule.getRequireCodeOwners())
+          .putPOJO("required_statuses", List.copyOf(rule.getRequiredStatusesList()));
+    }
+    return event;
+  }
+
+  private static Stream<ObjectNode> describeReview(ReviewChange change) {
+    if (change.hasComment() || change.hasStatus()) {
+      return Stream.of(
+          createEvent("review." + formatEnum(change.getKindCase()))
+              .put("number", change.getNumber()));
+    }
+    ReviewUpdate update = change.getUpdate();
+    return update.getEventsList().stream()
+        .map(event ->
+            createEvent("review." + formatEnum(event.getKind()))
+                .put("number", update.getReview().getNumber())
+                .put("target", update.getReview().getTargetBranch()));
+  }
+
+  private ObjectNode describeCatalogChange(CatalogChange change) {
+    ObjectNode event =
+        createEvent(
+            formatEnum(change.getEntityCase()) + (change.getRemoved() ? ".remove" : ".set"));
+    return switch (change.getEntityCase()) {
+      case ACCOUNT -> putAccount(event, change.getAccount());
+      case TOKEN ->
+          event
+              .put("user", getName(change.getToken().getUserId()))
+              .put("id", change.getToken().getId())
+              .putPOJO("scopes", List.copyOf(change.getToken().getScopesList()));
+      case SSH_KEY ->
+          event
+              .put("user", getName(change.getSshKey().getUserId()))
+              .put("fingerprint", change.getSshKey().getFingerprint());
+      case TEAM ->
+          event
+              .put("id", change.getTeam().getId())
+              .put("team", formatTeam(change.getTeam()))
+              .put("external_group", change.getTeam().getExternalGroup());
+      case MEMBERSHIP -> putMembership(event, change.getMembership());
+      case PROJECT ->
+          event
+              .put("id", change.getProject().getId())
+              .put("project", CatalogNames.formatFullName(change.getProject()))
+              .put("visibility", formatEnum(change.getProject().getVisibility()))
+              .put("lifecycle", formatEnum(change.getProject().getLifecycle()));
+      case GRANT ->
+          event
+              .put("project", getName(change.getGrant().getProjectId()))
+              .put("grantee", getName(change.getGrant().getGranteeId()))
+              .put("permission", formatEnum(change.getGrant().getRole()));
+      case ENTITY_NOT_SET -> event;
+    };
+  }
+
+  private static ObjectNode putAccount(ObjectNode event, Account account) {
+    event.put("login", account.getLogin());
+    return account.getType() == Account.Type.USER
+        ? event
+            .put("site_admin", account.getSiteAdmin())
+            .put("suspended", account.getSuspended())
+            .put("email", account.getEmail())
+            .put("external_id", account.getExternalId())
+        : event.put("member_permission", formatEnum(account.getMemberRole()));
+  }
+
+  private ObjectNode putMembership(ObjectNode event, Membership membership) {
+    long groupId =
+        membership.getTeamId() == 0 ? membership.getOrganizationId() : membership.getTeamId();
+    return event
+        .put("user", getName(membership.getUserId()))
+        .put("group", getName(groupId))
+        .put("owner", membership.getAdmin());
+  }
+
+  /** Returns the current name of an entity, or its ID if it is a deleted team. */
+  private String getName(long id) {
+    return catalog
+        .findAccount(id)
+        .map(Account::getLogin)
+        .or(() -> catalog.findProject(id).map(CatalogNames::formatFullName))
+        .or(() -> catalog.findTeam(id).map(this::formatTeam))
+        .orElse(Long.toString(id));
+  }
+
+  private String formatTeam(Team team) {
+    return getName(team.getOrganizationId()) + "/" + team.getSlug();
+  }
+
+  private static ObjectNode createEvent(String action) {
+    return Json.object().put("action", action);
+  }
+
+  private static String formatEnum(Enum<?> value) {
+    return Ascii.toLowerCase(value.name());
+  }
+}

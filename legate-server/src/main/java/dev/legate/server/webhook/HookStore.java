@@ -1,0 +1,99 @@
+package dev.legate.server.webhook;
+
+import dev.legate.core.LocalView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.webhook.proto.Webhook;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The site's hooks. They are stored with the catalog, so every node has all of them. */
+final class HookStore {
+  private static final String KEY_PREFIX = "webhook/";
+  private static final String COUNTER_KEY = "webhook-counter";
+  private static final int COUNTER_BITS = 21;
+  private static final int INCARNATION_BITS = 5;
+  private static final int MAX_INSERT_ATTEMPTS = 50;
+
+  private final Catalog catalog;
+
+  HookStore(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns the hooks of a project or an organization, with all acknowledged changes. */
+  List<Webhook> listHooks(long targetId) {
+    return readHooks(catalog.syncLocal(), KEY_PREFIX + targetId + "/");
+  }
+
+  /** Returns the active hooks that observe {@code project}, from this node's copy. */
+  List<Webhook> listObservers(Project project) {
+    return Stream.of(project.getId(), project.getOwnerId())
+        .flatMap(targetId -> readHooks(catalog.local(), KEY_PREFIX + targetId + "/").stream())
+        .filter(Webhook::getActive)
+        .toList();
+  }
+
+  Stream<Project> streamObservedProjects() {
+    CatalogView view = catalog.syncView();
+    return readHooks(catalog.local(), KEY_PREFIX).stream()
+        .map(Webhook::getTargetId)
+        .distinct()
+        .flatMap(id ->
+            view.findAccount(id)
+                .map(owner -> view.streamProjects(owner.getLogin()))
+                .orElseGet(() -> view.findProject(id).stream()));
+  }
+
+  /** Stores a new hook under an ID of 31 bits that no other site or incarnation can issue. */
+  Webhook insertHook(Webhook.Builder hook, SiteState site) {
+    int idPrefix = ((site.getIndex() << INCARNATION_BITS) | site.getIncarnation()) << COUNTER_BITS;
+    for (int attempt = 1; ; attempt++) {
+      long counter = LocalEntries.readCounter(catalog.syncLocal(), COUNTER_KEY);
+      if (counter + 1 == 1 << COUNTER_BITS) {
+        throw new RefusedException(Code.INVALID, "this site has used all of its webhook IDs");
+      }
+      Webhook created = hook.setId(idPrefix + (int) counter + 1).build();
+      try {
+        catalog.writeLocal(
+            List.of(LocalEntries.incrementCounter(COUNTER_KEY, counter), putHook(created).build()));
+        catalog.syncAllNodes();
+        return created;
+      } catch (RefusedException e) {
+        if (e.getCode() != Code.CONFLICT || attempt == MAX_INSERT_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void replaceHook(Webhook previous, Webhook hook) {
+    catalog.writeLocal(List.of(putHook(hook).setExpectedValue(previous.toByteString()).build()));
+    catalog.syncAllNodes();
+  }
+
+  void deleteHook(Webhook hook) {
+    catalog.writeLocal(List.of(LocalEntries.deleteKey(formatKey(hook))));
+    catalog.syncAllNodes();
+  }
+
+  private static LocalMutation.Builder putHook(Webhook hook) {
+    return LocalEntries.putValue(formatKey(hook), hook.toByteString());
+  }
+
+  private static String formatKey(Webhook hook) {
+    return KEY_PREFIX + hook.getTargetId() + "/" + HexFormat.of().toHexDigits(hook.getId());
+  }
+
+  private static List<Webhook> readHooks(LocalView local, String prefix) {
+    return local.list(prefix).values().stream()
+        .map(value -> LocalEntries.parseValue(Webhook.parser(), value))
+        .toList();
+  }
+}

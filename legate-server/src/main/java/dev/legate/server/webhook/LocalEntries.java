@@ -1,0 +1,45 @@
+package dev.legate.server.webhook;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.legate.core.LocalView;
+import dev.legate.core.proto.LocalMutation;
+import java.io.UncheckedIOException;
+
+/** Encodes site-local entries. */
+final class LocalEntries {
+  private LocalEntries() {}
+
+  static LocalMutation.Builder putValue(String key, ByteString value) {
+    return LocalMutation.newBuilder().setKey(key).setValue(value);
+  }
+
+  static LocalMutation deleteKey(String key) {
+    return LocalMutation.newBuilder().setKey(key).build();
+  }
+
+  /** Encodes 0 as the empty value, which a compare-and-set takes for a missing key. */
+  static ByteString encodeCounter(long value) {
+    return ByteString.copyFromUtf8(value == 0 ? "" : Long.toString(value));
+  }
+
+  static long readCounter(LocalView local, String key) {
+    return local.find(key).map(ByteString::toStringUtf8).map(Long::parseLong).orElse(0L);
+  }
+
+  /** Increments a counter, unless its value is no longer {@code current}. */
+  static LocalMutation incrementCounter(String key, long current) {
+    return putValue(key, encodeCounter(current + 1))
+        .setExpectedValue(encodeCounter(current))
+        .build();
+  }
+
+  static <T> T parseValue(Parser<T> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Corrupt webhook entry", e);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.legate.server.webhook;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.ref.RefNames;
+import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.treewalk.EmptyTreeIterator;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.eclipse.jgit.treewalk.filter.TreeFilter;
+
+/** The {@code push}, {@code create}, {@code delete} and {@code repository} events. */
+final class RefEvents implements WebhookEvent.Source {
+  private static final int MAX_COMMIT_COUNT = 20;
+  private static final int MAX_PATHS_PER_COMMIT = 300;
+
+  @Override
+  public List<WebhookEvent> createEvents(
+      GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record)
+      throws IOException {
+    List<WebhookEvent> events = new ArrayList<>();
+    for (Change change : record.getChangesList()) {
+      if (change.getSite().hasJoinedWithIndex() && change.getSite().getJoinedWithIndex() == 0) {
+        events.add(new WebhookEvent("repository", Json.object().put("action", "created")));
+      }
+      RefChange ref = change.getRef();
+      if (RefNames.isBranch(ref.getName()) || ref.getName().startsWith(RefNames.TAG_PREFIX)) {
+        if (ref.getOldId().isEmpty() || ref.getNewId().isEmpty()) {
+          events.add(describeCreationOrDeletion(project, ref));
+        }
+        events.add(describePush(json.getHtmlUrl(project), project, handle, record, ref));
+      }
+    }
+    return events;
+  }
+
+  private static WebhookEvent describeCreationOrDeletion(Project project, RefChange ref) {
+    return new WebhookEvent(
+        ref.getOldId().isEmpty() ? "create" : "delete",
+        Json.object()
+            .put("ref", Repository.shortenRefName(ref.getName()))
+            .put("ref_type", RefNames.isBranch(ref.getName()) ? "branch" : "tag")
+            .put("master_branch", project.getDefaultBranch())
+            .put("description", project.getDescription())
+            .put("pusher_type", "user"));
+  }
+
+  private static WebhookEvent describePush(
+      String htmlUrl, Project project, ProjectHandle handle, ProjectRecord record, RefChange ref)
+      throws IOException {
+    String before = ref.getOldId().isEmpty() ? ObjectId.zeroId().name() : ref.getOldId();
+    String after = ref.getNewId().isEmpty() ? ObjectId.zeroId().name() : ref.getNewId();
+    ObjectNode payload =
+        Json.object()
+            .put("ref", ref.getName())
+            .put("before", before)
+            .put("after", after)
+            .put("created", ref.getOldId().isEmpty())
+            .put("deleted", ref.getNewId().isEmpty())
+            .put("forced", false)
+            .put("compare", "%s/compare/%s...%s".formatted(htmlUrl, before, after))
+            .putNull("base_ref")
+            .putNull("head_commit");
+    payload.putObject("pusher").put("name", record.getActor().getLogin()).putNull("email");
+    payload.putArray("commits");
+    if (!ref.getNewId().isEmpty()) {
+      // A new branch lists the commits that the default branch lacks.
+      String defaultRef = RefNames.BRANCH_PREFIX + project.getDefaultBranch();
+      String baseId =
+          ref.getOldId().isEmpty() && !ref.getName().equals(defaultRef)
+              ? handle.view().refs().getObjectId(defaultRef)
+              : ref.getOldId();
+      try (ObjectReader reader = handle.objects().newReader();
+          RevWalk walk = new RevWalk(reader)) {
+        putCommits(payload, htmlUrl, walk, ref, baseId);
+      } catch (MissingObjectException e) {
+        // While the receiver was down, a force push made the commits unreachable and they were
+        // pruned.
+        payload.put("forced", true);
+      }
+    }
+    return new WebhookEvent("push", payload);
+  }
+
+  private static void putCommits(
+      ObjectNode payload, String htmlUrl, RevWalk walk, RefChange ref, String baseId)
+      throws IOException {
+    if (!(walk.peel(walk.parseAny(ObjectId.fromString(ref.getNewId())))
+        instanceof RevCommit head)) {
+      return;
+    }
+    payload.set("head_commit", renderCommit(htmlUrl, walk, head));
+    if (!RefNames.isBranch(ref.getName())) {
+      payload.put("forced", !ref.getOldId().isEmpty());
+      return;
+    }
+    if (!baseId.isEmpty()) {
+      RevCommit base = walk.parseCommit(ObjectId.fromString(baseId));
+      payload.put("forced", !ref.getOldId().isEmpty() && !walk.isMergedInto(base, head));
+      walk.reset();
+      walk.markUninteresting(base);
+    }
+    walk.markStart(head);
+    for (RevCommit commit :
+        ImmutableList.copyOf(Iterables.limit(walk, MAX_COMMIT_COUNT)).reverse()) {
+      payload.withArrayProperty("commits").add(renderCommit(htmlUrl, walk, commit));
+    }
+  }
+
+  private static ObjectNode renderCommit(String htmlUrl, RevWalk walk, RevCommit commit)
+      throws IOException {
+    walk.parseBody(commit);
+    CommitInfo info = CommitInfo.from(commit);
+    ObjectNode json =
+        Json.object()
+            .put("id", commit.name())
+            .put("tree_id", info.treeId().name())
+            .put("distinct", true)
+            .put("message", Ascii.truncate(info.message().stripTrailing(), 8000, "..."))
+            .put("timestamp", info.committer().time().toString())
+            .put("url", htmlUrl + "/commit/" + commit.name());
+    json.putObject("author").put("name", info.author().name()).put("email", info.author().email());
+    json.putObject("committer")
+        .put("name", info.committer().name())
+        .put("email", info.committer().email());
+    putPaths(json, walk, commit);
+    return json;
+  }
+
+  private static void putPaths(ObjectNode json, RevWalk walk, RevCommit commit) throws IOException {
+    ArrayNode added = json.putArray("added");
+    ArrayNode removed = json.putArray("removed");
+    ArrayNode modified = json.putArray("modified");
+    try (TreeWalk trees = new TreeWalk(walk.getObjectReader())) {
+      if (commit.getParentCount() == 0) {
+        trees.addTree(new EmptyTreeIterator());
+      } else {
+        trees.addTree(walk.parseCommit(commit.getParent(0)).getTree());
+      }
+      trees.addTree(commit.getTree());
+      trees.setRecursive(true);
+      trees.setFilter(TreeFilter.ANY_DIFF);
+      for (int count = 0; count < MAX_PATHS_PER_COMMIT && trees.next(); count++) {
+        ArrayNode paths =
+            trees.getRawMode(0) == 0 ? added : trees.getRawMode(1) == 0 ? removed : modified;
+        paths.add(trees.getPathString());
+      }
+    }
+  }
+}

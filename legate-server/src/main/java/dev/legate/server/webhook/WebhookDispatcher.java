@@ -1,0 +1,184 @@
+package dev.legate.server.webhook;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Project;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.webhook.proto.Delivery;
+import dev.legate.server.webhook.proto.Webhook;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the queues of the projects whose shard this node leads. Enqueuing and sending are separate
+ * workers, so a slow receiver does not delay the rendering of payloads.
+ */
+final class WebhookDispatcher implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(WebhookDispatcher.class);
+
+  private static final RpcMethod<Int64Value, Empty> WAKE =
+      RpcMethod.unary("Webhooks/Wake", Int64Value.getDefaultInstance(), Empty.getDefaultInstance());
+  private static final Duration WAKE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_CONCURRENT_ENQUEUES = 16;
+  private static final int MAX_CONCURRENT_SENDS = 256;
+
+  /** Finds what a signal missed because this node's copy of the hooks was stale. */
+  private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
+
+  private static final Optional<Duration> CONTINUE = Optional.of(Duration.ZERO);
+
+  private final SiteCluster cluster;
+  private final Catalog catalog;
+  private final HookStore hooks;
+  private final EventEnqueuer enqueuer;
+  private final WebhookSender sender;
+  private final Map<Integer, Long> tenureCounts = new ConcurrentHashMap<>();
+  private final KeyedWorkers<Tenure> sweepWorkers = new KeyedWorkers<>(1, this::sweepShard);
+  private final KeyedWorkers<Long> enqueueWorkers =
+      new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, this::enqueueEvents);
+  private final KeyedWorkers<QueueId> sendWorkers =
+      new KeyedWorkers<>(MAX_CONCURRENT_SENDS, this::sendNext);
+
+  /**
+   * One period of leadership. Each starts with a sweep, even if the previous worker still sleeps.
+   */
+  private record Tenure(int shardId, long number) {}
+
+  private record QueueId(long projectId, int hookId) {}
+
+  WebhookDispatcher(
+      SiteCluster cluster,
+      Catalog catalog,
+      HookStore hooks,
+      EventEnqueuer enqueuer,
+      WebhookSender sender) {
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.hooks = hooks;
+    this.enqueuer = enqueuer;
+    this.sender = sender;
+    cluster.addRecordListener((shardId, projectId, _) -> {
+      if (projectId != CATALOG_ID && cluster.isLeader(shardId)) {
+        enqueueWorkers.signal(projectId);
+      }
+    });
+    cluster.addLeadershipListener((shardId, leader) -> {
+      if (leader) {
+        sweepWorkers.signal(new Tenure(shardId, tenureCounts.merge(shardId, 1L, Long::sum)));
+      }
+    });
+    cluster
+        .rpcServer()
+        .register(
+            WAKE,
+            (_, projectId) -> {
+              enqueueWorkers.signal(projectId.getValue());
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  /** Tells the project's leader about a delivery that no record caused, such as a ping. */
+  void wakeLeader(long projectId) {
+    try {
+      cluster
+          .locate(projectId)
+          .leader()
+          .ifPresent(node ->
+              cluster
+                  .getChannel(node, "catalog")
+                  .call(WAKE, Int64Value.of(projectId), WAKE_TIMEOUT));
+    } catch (RpcException | RefusedException e) {
+      logger.debug("The delivery waits for the next sweep: projectId={}", projectId, e);
+    }
+  }
+
+  @Override
+  public void close() {
+
+    sweepWorkers.close();
+    enqueueWorkers.close();
+    sendWorkers.close();
+  }
+
+  private Optional<Duration> sweepShard(Tenure tenure) {
+    int shardId = tenure.shardId();
+    if (!cluster.isLeader(shardId) || tenureCounts.getOrDefault(shardId, 0L) != tenure.number()) {
+      return Optional.empty();
+    }
+    try (ShardHandle shard = cluster.readShard(shardId)) {
+      hooks
+          .streamObservedProjects()
+          .filter(project -> hasWork(project, shard.project(project.getId())))
+          .forEach(project -> enqueueWorkers.signal(project.getId()));
+    }
+    return Optional.of(SWEEP_INTERVAL);
+  }
+
+  private boolean hasWork(Project project, ProjectView view) {
+    long position = view.log().state().getPosition();
+    return position > 0
+        && hooks.listObservers(project).stream()
+            .map(hook -> new DeliveryQueue(view, hook))
+            .anyMatch(queue -> queue.hasPending() || queue.getCursor().getLogPosition() < position);
+  }
+
+  private Optional<Duration> enqueueEvents(long projectId) throws IOException {
+    Optional<Project> project = findLedProject(projectId);
+    boolean advanced = false;
+    for (Webhook hook : project.map(hooks::listObservers).orElse(List.of())) {
+      advanced |= enqueuer.enqueueBatch(project.orElseThrow(), hook);
+      sendWorkers.signal(new QueueId(projectId, hook.getId()));
+    }
+    return advanced ? CONTINUE : Optional.empty();
+  }
+
+  private Optional<Duration> sendNext(QueueId id) throws InterruptedException {
+    Optional<Webhook> hook =
+        findLedProject(id.projectId()).stream()
+            .flatMap(project -> hooks.listObservers(project).stream())
+            .filter(found -> found.getId() == id.hookId())
+            .findFirst();
+    if (hook.isEmpty()) {
+      return Optional.empty();
+    }
+    DeliveryQueue queue;
+    Optional<DeliveryQueue.Entry> entry;
+    boolean wasFull;
+    try (ProjectHandle handle = cluster.read(id.projectId())) {
+      queue = new DeliveryQueue(handle.view(), hook.get());
+      entry = queue.findFirstPending();
+      wasFull = queue.isFull();
+    }
+    if (entry.isEmpty()) {
+      return Optional.empty();
+    }
+    Delivery result = sender.attemptDelivery(hook.get(), entry.get());
+    requireAccepted(cluster.submit(queue.recordAttempt(entry.get().delivery(), result)));
+    if (wasFull) {
+      enqueueWorkers.signal(id.projectId());
+    }
+    return result.getPending() ? Optional.of(WebhookSender.getRetryDelay(result)) : CONTINUE;
+  }
+
+  private Optional<Project> findLedProject(long projectId) {
+    return cluster.isLeader(cluster.locate(projectId).shardId())
+        ? catalog.findInSite(view -> view.findProject(projectId))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.legate.server.webhook;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.server.catalog.GitHubJson;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One event. {@code payload} lacks the {@code repository} and {@code sender} that all events have.
+ */
+public record WebhookEvent(String name, ObjectNode payload) {
+  /** Translates one kind of change into events. */
+  public interface Source {
+    /** Returns the events of {@code record}, which {@code handle} has applied. */
+    List<WebhookEvent> createEvents(
+        GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record)
+        throws IOException;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.legate.server.webhook;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.catalog.CatalogConfig;
+import dev.legate.server.http.Routes;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
+import java.util.List;
+
+/** Wires webhooks. Create it before the cluster starts, so that it sees every election. */
+public final class WebhookModule implements AutoCloseable {
+  private final WebhookSender sender;
+  private final WebhookDispatcher dispatcher;
+  private final WebhookService service;
+
+  public WebhookModule(
+      CatalogConfig config,
+      SiteCluster cluster,
+      Federation federation,
+      Catalog catalog,
+      WebhookEvent.Source reviewEvents,
+      MeterRegistry meters,
+      Clock clock) {
+    AllowList allowList = new AllowList(config.webhookAllowList());
+    HookStore hooks = new HookStore(catalog);
+    EventEnqueuer enqueuer =
+        new EventEnqueuer(cluster, catalog, List.of(new RefEvents(), reviewEvents), clock);
+    sender = new WebhookSender(allowList, meters, clock);
+    dispatcher = new WebhookDispatcher(cluster, catalog, hooks, enqueuer, sender);
+    service =
+        new WebhookService(
+            cluster, federation, catalog, hooks, allowList, enqueuer, dispatcher, clock);
+  }
+
+  public WebhookService service() {
+    return service;
+  }
+
+  public void registerRoutes(Routes routes) {
+    new WebhookRoutes(service).register(routes);
+  }
+
+  @Override
+  public void close() {
+    dispatcher.close();
+    sender.close();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.legate.server.webhook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.hash.Hashing;
+import dev.legate.core.RefusedException;
+import dev.legate.server.webhook.proto.Delivery;
+import dev.legate.server.webhook.proto.Webhook;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Clock;
+import java.time.Duration;
+
+/** Makes one attempt at a delivery, and decides whether another one follows. */
+final class WebhookSender implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+  private static final Duration MAX_DELIVERY_AGE = Duration.ofDays(3);
+
+  /** No response, or one that says that the receiver is down or busy. */
+  private static final ImmutableSet<Integer> OUTAGE_STATUSES =
+      ImmutableSet.of(0, 408, 429, 502, 503, 504);
+
+  /** The payload itself may cause another server error, and must not block the queue for days. */
+  private static final int MAX_SERVER_ERROR_ATTEMPTS = 6;
+
+  private final AllowList allowList;
+  private final MeterRegistry meters;
+  private final Clock clock;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          // A redirect could lead outside the allow list.
+          .followRedirects(HttpClient.Redirect.NEVER)
+          .connectTimeout(TIMEOUT)
+          .build();
+
+  WebhookSender(AllowList allowList, MeterRegistry meters, Clock clock) {
+    this.allowList = allowList;
+    this.meters = meters;
+    this.clock = clock;
+  }
+
+  /** Returns how long to wait after the failed attempt that {@code delivery} records. */
+  static Duration getRetryDelay(Delivery delivery) {
+    int doublings = Math.min(delivery.getAttemptCount() - 1, Short.SIZE);
+    return Comparators.min(FIRST_RETRY_DELAY.multipliedBy(1L << doublings), MAX_RETRY_DELAY);
+  }
+
+  /** Returns the entry's delivery with the result of the attempt. */
+  Delivery attemptDelivery(Webhook hook, DeliveryQueue.Entry entry) throws InterruptedException {
+    long startMillis = clock.millis();
+    Delivery.Builder result =
+        entry.delivery().toBuilder()
+            .setAttemptCount(entry.delivery().getAttemptCount() + 1)
+            .setAttemptedAtMillis(startMillis)
+            .clearStatusCode()
+            .clearError();
+    try {
+      HttpResponse<InputStream> response =
+          client.send(buildRequest(hook, entry), HttpResponse.BodyHandlers.ofInputStream());
+      // The body is never read: it has no timeout, and would show the hook's owner internal pages.
+      response.body().close();
+      result.setStatusCode(response.statusCode());
+    } catch (IOException | RefusedException e) {
+      result.setError(requireNonNullElse(e.getMessage(), e.getClass().getSimpleName()));
+    }
+    result.setDurationMillis(clock.millis() - startMillis).setPending(shouldRetry(result));
+    String outcome =
+        result.getStatusCode() / 100 == 2
+            ? "delivered"
+            : result.getPending() ? "retried" : "failed";
+    meters.counter("legate.webhook.attempts", "outcome", outcome).increment();
+    return result.build();
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private boolean shouldRetry(Delivery.Builder delivery) {
+    if (OUTAGE_STATUSES.contains(delivery.getStatusCode())) {
+      return clock.millis() - delivery.getCreatedAtMillis() < MAX_DELIVERY_AGE.toMillis();
+    }
+    return delivery.getStatusCode() >= 500
+        && delivery.getAttemptCount() < MAX_SERVER_ERROR_ATTEMPTS;
+  }
+
+  private HttpRequest buildRequest(Webhook hook, DeliveryQueue.Entry entry) {
+    byte[] body =
+        hook.getFormEncoded()
+            ? ("payload=" + URLEncoder.encode(entry.payload().toStringUtf8(), UTF_8))
+                .getBytes(UTF_8)
+            : entry.payload().toByteArray();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(allowList.requireAllowed(hook.getUrl()))
+            .timeout(TIMEOUT)
+            .header(
+                "Content-Type",
+                hook.getFormEncoded() ? "application/x-www-form-urlencoded" : "application/json")
+            .header("User-Agent", "GitHub-Hookshot/legate")
+            .header("X-GitHub-Event", entry.delivery().getEvent())
+            .header("X-GitHub-Delivery", entry.delivery().getGuid())
+            .header("X-GitHub-Hook-ID", Integer.toString(hook.getId()))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    if (!hook.getSecret().isEmpty()) {
+      byte[] key = hook.getSecret().getBytes(UTF_8);
+      request
+          .header("X-Hub-Signature", "sha1=" + Hashing.hmacSha1(key).hashBytes(body))
+          .header("X-Hub-Signature-256", "sha256=" + Hashing.hmacSha256(key).hashBytes(body));
+    }
+    return request.build();
+  }
+}

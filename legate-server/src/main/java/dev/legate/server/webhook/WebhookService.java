@@ -1,0 +1,266 @@
+package dev.legate.server.webhook;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.TokenScope;
+import dev.legate.server.catalog.OrganizationService;
+import dev.legate.server.http.Json;
+import dev.legate.server.webhook.proto.Delivery;
+import dev.legate.server.webhook.proto.Webhook;
+import java.time.Clock;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
+public final class WebhookService {
+  /** The events that Legate sends. A hook may name others, which never occur. */
+  public static final ImmutableList<String> EVENT_NAMES =
+      ImmutableList.of(
+          "push",
+          "create",
+          "delete",
+          "pull_request",
+          "pull_request_review",
+          "pull_request_review_comment",
+          "issue_comment",
+          "status",
+          "repository");
+
+  private static final int MAX_HOOKS_PER_TARGET = 20;
+  private static final int MAX_HOOK_BYTES = 8 << 10;
+  private static final int MAX_APPEND_ATTEMPTS = 20;
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final Catalog catalog;
+  private final HookStore hooks;
+  private final AllowList allowList;
+  private final EventEnqueuer enqueuer;
+  private final WebhookDispatcher dispatcher;
+  private final Clock clock;
+
+  /** A null component keeps the current value, or selects the default for a new hook. */
+  public record Settings(
+      @Nullable String url,
+      @Nullable String secret,
+      @Nullable Boolean formEncoded,
+      @Nullable List<String> events,
+      @Nullable Boolean active) {
+    @Override
+    public String toString() {
+      return "webhook settings for " + url;
+    }
+  }
+
+  /** A project or an organization whose hooks the caller is authorized to manage. */
+  public static final class Target {
+    private final long id;
+
+    private Target(long id) {
+      this.id = id;
+    }
+
+    public static Target of(ProjectAccess access) {
+      access.require(Permission.ADMIN);
+      return new Target(access.projectId());
+    }
+  }
+
+  WebhookService(
+      SiteCluster cluster,
+      Federation federation,
+      Catalog catalog,
+      HookStore hooks,
+      AllowList allowList,
+      EventEnqueuer enqueuer,
+      WebhookDispatcher dispatcher,
+      Clock clock) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.hooks = hooks;
+    this.allowList = allowList;
+    this.enqueuer = enqueuer;
+    this.dispatcher = dispatcher;
+    this.clock = clock;
+  }
+
+  public Target authorizeOrganization(Principal caller, String login) {
+    CatalogView view = catalog.syncView();
+    long id = view.requireOrganization(login).getId();
+    OrganizationService.requireOwner(view, caller, id);
+    // Payloads disclose the content of every project.
+    caller.requireScope(TokenScope.READ_REPO);
+    return new Target(id);
+  }
+
+  public List<Webhook> listHooks(Target target) {
+    return hooks.listHooks(target.id);
+  }
+
+  public Webhook getHook(Target target, int hookId) {
+    return findHook(target.id, hookId)
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.NOT_FOUND,
+                "webhook %d not found at site %s".formatted(hookId, cluster.site())));
+  }
+
+  /** Creates a hook whose payloads link to {@code baseUrl}. */
+  @CanIgnoreReturnValue
+  public Webhook createHook(Target target, Settings settings, String baseUrl) {
+    if (listHooks(target).size() >= MAX_HOOKS_PER_TARGET) {
+      throw new RefusedException(
+          Code.INVALID, "the limit of %d webhooks is reached".formatted(MAX_HOOKS_PER_TARGET));
+    }
+    Webhook.Builder hook =
+        Webhook.newBuilder()
+            .setTargetId(target.id)
+            .setBaseUrl(baseUrl)
+            .addEvents("push")
+            .setActive(true)
+            .setCreatedAtMillis(clock.millis())
+            .setActivatedAtMillis(clock.millis());
+    applySettings(hook, settings);
+    // After a restore from backup, the catalog shows the new incarnation only once a command ran.
+    requireAccepted(
+        federation.execute(
+            Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
+    return hooks.insertHook(hook, cluster.syncCatalog().findSite(cluster.site()).orElseThrow());
+  }
+
+  public Webhook updateHook(Target target, int hookId, Settings settings) {
+    Webhook previous = getHook(target, hookId);
+    Webhook.Builder hook = previous.toBuilder();
+    applySettings(hook, settings);
+    if (!previous.getActive()) {
+      hook.setActivatedAtMillis(clock.millis());
+    }
+    hooks.replaceHook(previous, hook.build());
+    return hook.build();
+  }
+
+  public void deleteHook(Target target, int hookId) {
+    Webhook hook = getHook(target, hookId);
+    hooks.deleteHook(hook);
+    if (catalog.view().findProject(target.id).isPresent()) {
+      try (ProjectHandle handle = cluster.readStale(target.id)) {
+        cluster.submit(new DeliveryQueue(handle.view(), hook).deleteAll());
+      }
+    }
+  }
+
+  /** Returns the delivery log, newest first. */
+  public List<Delivery> listDeliveries(ProjectAccess access, int hookId) {
+    return readQueue(access, hookId, DeliveryQueue::listDeliveries);
+  }
+
+  public void sendPing(ProjectAccess access, int hookId) {
+    WebhookEvent ping =
+        new WebhookEvent(
+            "ping", Json.object().put("hook_id", hookId).put("zen", "Leases do not expire."));
+    appendEntry(
+        access,
+        hookId,
+        enqueuer.createEntry(
+            access.project(), getObserver(access, hookId), access.toActor(), ping));
+  }
+
+  public void redeliver(ProjectAccess access, int hookId, long deliveryId) {
+    DeliveryQueue.Entry original = getDelivery(access, hookId, deliveryId);
+    Delivery copy =
+        Delivery.newBuilder()
+            .setGuid(original.delivery().getGuid())
+            .setEvent(original.delivery().getEvent())
+            .setAction(original.delivery().getAction())
+            .setRedelivery(true)
+            .setCreatedAtMillis(clock.millis())
+            .build();
+    appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()));
+  }
+
+  DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
+    return readQueue(access, hookId, queue -> queue.findEntry(deliveryId))
+        .orElseThrow(() ->
+            new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
+  }
+
+  private void appendEntry(ProjectAccess access, int hookId, DeliveryQueue.Entry entry) {
+    Function<DeliveryQueue, CommandResult> append =
+        queue -> {
+          if (queue.isFull()) {
+            throw new RefusedException(Code.OVERLOADED, "the webhook's queue is full");
+          }
+          return cluster.submit(queue.appendEntries(List.of(entry), queue.getCursor().toBuilder()));
+        };
+    CommandResult result = readQueue(access, hookId, append);
+    for (int attempt = 1;
+        attempt < MAX_APPEND_ATTEMPTS && result.getRefusal().getCode() == Code.CONFLICT;
+        attempt++) {
+      result = readQueue(access, hookId, append);
+    }
+    requireAccepted(result);
+    dispatcher.wakeLeader(access.projectId());
+  }
+
+  private <T> T readQueue(ProjectAccess access, int hookId, Function<DeliveryQueue, T> reader) {
+    Webhook hook = getObserver(access, hookId);
+    try (ProjectHandle handle = cluster.read(access.projectId())) {
+      return reader.apply(new DeliveryQueue(handle.view(), hook));
+    }
+  }
+
+  /** Returns a hook of the project or of its organization; both have a queue in the project. */
+  private Webhook getObserver(ProjectAccess access, int hookId) {
+    Target target =
+        findHook(access.project().getOwnerId(), hookId).isPresent()
+            ? authorizeOrganization(access.principal(), access.project().getOwnerLogin())
+            : Target.of(access);
+    return getHook(target, hookId);
+  }
+
+  private Optional<Webhook> findHook(long targetId, int hookId) {
+    return hooks.listHooks(targetId).stream().filter(hook -> hook.getId() == hookId).findFirst();
+  }
+
+  private void applySettings(Webhook.Builder hook, Settings settings) {
+    Optional.ofNullable(settings.url()).map(String::strip).ifPresent(hook::setUrl);
+    Optional.ofNullable(settings.secret()).ifPresent(hook::setSecret);
+    Optional.ofNullable(settings.formEncoded()).ifPresent(hook::setFormEncoded);
+    Optional.ofNullable(settings.active()).ifPresent(hook::setActive);
+    if (settings.events() != null) {
+      hook.clearEvents().addAllEvents(settings.events());
+    }
+    hook.setUpdatedAtMillis(clock.millis());
+    allowList.requireAllowed(hook.getUrl());
+    if (hook.getEventsList().stream()
+        .noneMatch(name -> name.equals("*") || EVENT_NAMES.contains(name))) {
+      throw new RefusedException(Code.INVALID, "events must include * or one of " + EVENT_NAMES);
+    }
+    if (hook.build().getSerializedSize() > MAX_HOOK_BYTES) {
+      throw new RefusedException(
+          Code.INVALID, "a webhook's settings are limited to %d bytes".formatted(MAX_HOOK_BYTES));
+    }
+    if (hooks.listHooks(hook.getTargetId()).stream()
+        .anyMatch(other -> other.getId() != hook.getId() && other.getUrl().equals(hook.getUrl()))) {
+      throw new RefusedException(Code.ALREADY_EXISTS, "a webhook with this url already exists");
+    }
+  }
+}
