@@ -67,6 +67,10 @@ public final class NodeStore implements AutoCloseable {
                 maintenance));
   }
 
+  public StorageConfig config() {
+    return resources.config();
+  }
+
   /** Enables the repair of damaged files. Without a source, damage is only reported. */
   public void setRepairSource(RepairSource repairSource) {
     maintenance.getScrubber().setRepairSource(repairSource);

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,8 +154,9 @@ class PruneTest extends StoreFixture {
   void everyPartialPruneLeavesTheStoreClosed() throws IOException {
     List<ObjectId> allIds = node.objects.getSource().tables().listHotIds();
     node.trimLog();
-    Optional<PruneObjects> plan;
-    while ((plan = PrunePlanner.plan(node.objects, 3)).isPresent()) {
+    for (var plan = PrunePlanner.plan(node.objects, 3);
+        plan.isPresent();
+        plan = PrunePlanner.plan(node.objects, 3)) {
       node.prune(plan.get());
       for (ObjectId id : allIds) {
         if (node.has(id)) {

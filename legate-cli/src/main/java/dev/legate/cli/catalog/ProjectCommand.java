@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
+import dev.legate.cli.transfer.ExportCommand;
+import dev.legate.cli.transfer.ImportCommand;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,7 +15,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code legate project} commands. */
-@Command(name = "project", description = "Manage projects.")
+@Command(
+    name = "project",
+    description = "Manage projects.",
+    subcommands = {ImportCommand.class, ExportCommand.class})
 public final class ProjectCommand {
   private static final String NAME_LABEL = "OWNER/NAME";
 

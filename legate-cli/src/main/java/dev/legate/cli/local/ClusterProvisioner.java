@@ -88,6 +88,7 @@ final class ClusterProvisioner {
         .put("host", LOOPBACK)
         .put("port", node.httpPort())
         .put("drainDelay", "1s");
+    config.putObject("ssh").put("host", LOOPBACK).put("port", node.sshPort());
     ObjectNode catalog = config.putObject("catalog");
     catalog.putArray("webhookAllowList").add(LOOPBACK);
     if (node.site().equals(layout.primarySite())) {

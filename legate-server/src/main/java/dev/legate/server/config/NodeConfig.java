@@ -2,6 +2,8 @@ package dev.legate.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.net.HostAndPort;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
@@ -10,6 +12,7 @@ import dev.legate.federation.FederationConfig;
 import dev.legate.server.catalog.CatalogConfig;
 import dev.legate.server.git.GitConfig;
 import dev.legate.server.http.HttpConfig;
+import dev.legate.server.ssh.SshConfig;
 import dev.legate.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes nodes of this site, including this one
  * @param bindHost the local address of the RPC and Raft ports; by default the node's host
  * @param certificateDirectory holds the PEM files with which nodes authenticate each other
+ * @param ssh absent if the node does not serve SSH
  */
 public record NodeConfig(
     String site,
@@ -32,6 +36,7 @@ public record NodeConfig(
     Path dataDirectory,
     Path certificateDirectory,
     HttpConfig http,
+    @Nullable SshConfig ssh,
     GitConfig git,
     CatalogConfig catalog,
     FederationConfig federation,
@@ -48,6 +53,15 @@ public record NodeConfig(
 
   public static NodeConfig load(Path file) throws ConfigException {
     return ConfigFile.load(file, NodeConfig.class);
+  }
+
+  /** Returns the site's URL for output that does not answer an HTTP request. */
+  public String formatBaseUrl() {
+    if (http.publicUrl() != null) {
+      return CharMatcher.is('/').trimTrailingFrom(http.publicUrl().toString());
+    }
+    return (http.tls() == null ? "http://" : "https://")
+        + HostAndPort.fromParts(toNodeSettings().self().host(), http.port());
   }
 
   public NodeSettings toNodeSettings() {

@@ -28,7 +28,10 @@ public final class AccessControl {
     if (route.client() == Route.Client.BROWSER) {
       authenticateCookie(request);
     } else if (!route.rule().equals(AccessRule.PUBLIC)) {
-      authenticateHeader(request);
+      route
+          .credentialScheme()
+          .authenticate(request)
+          .ifPresentOrElse(request::setPrincipal, () -> authenticateHeader(request));
     }
     switch (route.rule().kind()) {
       case PUBLIC -> {}

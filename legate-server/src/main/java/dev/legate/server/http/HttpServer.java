@@ -116,7 +116,13 @@ public final class HttpServer implements AutoCloseable {
       registerRoute(
           javalinConfig,
           new Route(
-              method, "*", AccessRule.PUBLIC, Route.Client.API, Routes::renderJsonError, notFound),
+              method,
+              "*",
+              AccessRule.PUBLIC,
+              Route.Client.API,
+              CredentialScheme.NONE,
+              Routes::renderJsonError,
+              notFound),
           dispatcher);
     }
   }

@@ -12,6 +12,7 @@ public record Route(
     String path,
     AccessRule rule,
     Client client,
+    CredentialScheme credentialScheme,
     ErrorRenderer errorRenderer,
     RouteHandler handler) {
   /** Literal segments before {@code {parameters}} before {@code <wildcards>}, from the left. */

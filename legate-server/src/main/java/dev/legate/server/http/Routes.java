@@ -9,22 +9,28 @@ import java.util.List;
 public final class Routes {
   private final List<Route> routes;
   private final Route.Client client;
+  private final CredentialScheme credentialScheme;
   private final ErrorRenderer errorRenderer;
 
   /** Creates an empty table that registers REST routes. */
   public Routes() {
-    this(new ArrayList<>(), Route.Client.API, Routes::renderJsonError);
+    this(new ArrayList<>(), Route.Client.API, CredentialScheme.NONE, Routes::renderJsonError);
   }
 
-  private Routes(List<Route> routes, Route.Client client, ErrorRenderer errorRenderer) {
+  private Routes(
+      List<Route> routes,
+      Route.Client client,
+      CredentialScheme credentialScheme,
+      ErrorRenderer errorRenderer) {
     this.routes = routes;
     this.client = client;
+    this.credentialScheme = credentialScheme;
     this.errorRenderer = errorRenderer;
   }
 
   /** Returns a view of this table that registers web pages. */
   public Routes forPages(ErrorRenderer errorRenderer) {
-    return new Routes(routes, Route.Client.BROWSER, errorRenderer);
+    return new Routes(routes, Route.Client.BROWSER, credentialScheme, errorRenderer);
   }
 
   /** Returns a view of this table that registers routes for Git, which prints plain text errors. */
@@ -34,7 +40,12 @@ public final class Routes {
 
   /** Returns a view of this table for clients that wait for a Basic challenge. */
   public Routes forGit(ErrorRenderer errorRenderer) {
-    return new Routes(routes, Route.Client.GIT, errorRenderer);
+    return new Routes(routes, Route.Client.GIT, credentialScheme, errorRenderer);
+  }
+
+  /** Returns a view of this table whose routes also accept {@code scheme}. */
+  public Routes withCredentialScheme(CredentialScheme scheme) {
+    return new Routes(routes, client, scheme, errorRenderer);
   }
 
   public void get(String path, AccessRule rule, RouteHandler handler) {
@@ -63,7 +74,7 @@ public final class Routes {
   }
 
   private void add(HandlerType method, String path, AccessRule rule, RouteHandler handler) {
-    routes.add(new Route(method, path, rule, client, errorRenderer, handler));
+    routes.add(new Route(method, path, rule, client, credentialScheme, errorRenderer, handler));
   }
 
   static void renderJsonError(RequestContext request, HttpError error) {

@@ -1,0 +1,112 @@
+package dev.legate.cli.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.cli.CommandException;
+import dev.legate.cli.catalog.ProjectName;
+import dev.legate.cli.client.ClientOptions;
+import dev.legate.cli.client.RestClient;
+import dev.legate.storage.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code legate project export}. */
+@Command(
+    name = "export",
+    description = "Write a project as a bare repository, with its reviews as JSON.")
+public final class ExportCommand implements Callable<Integer> {
+  private static final ObjectWriter JSON = new JsonMapper().writerWithDefaultPrettyPrinter();
+
+  @Mixin private final ClientOptions options = new ClientOptions();
+
+  @Parameters(index = "0", paramLabel = "OWNER/NAME")
+  private String fullName = "";
+
+  @Parameters(index = "1", paramLabel = "DIR", description = "A directory that does not exist yet.")
+  private Path outputDirectory = Path.of("");
+
+  @Option(names = "--skip-lfs", description = "Do not copy LFS objects.")
+  private boolean skipLfs;
+
+  @Override
+  public Integer call() throws IOException {
+    ProjectName project = ProjectName.parse(fullName);
+    Path target = outputDirectory.toAbsolutePath().normalize();
+    if (Files.exists(target)) {
+      throw new CommandException(target + " already exists");
+    }
+    RestClient api = options.createClient();
+    JsonNode description = api.get(project.toApiPath());
+    // The rename at the end keeps a failed export from looking complete.
+    Path staging =
+        Files.createTempDirectory(Files.createDirectories(target.getParent()), ".legate-export-");
+    try {
+      JSON.writeValue(staging.resolve("project.json").toFile(), description);
+      // Reviews come first, so that the repository has every commit that they name.
+      int reviewCount = writeReviews(api, project, staging.resolve("reviews.json"));
+      int refCount = writeRepository(project, staging.resolve("repository.git"));
+      Files.move(staging, target);
+      options.printResult(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("directory", target.toString())
+              .put("refs", refCount)
+              .put("reviews", reviewCount),
+          "Exported %d refs and %d reviews to %s".formatted(refCount, reviewCount, target));
+      return 0;
+    } finally {
+      Disk.deleteRecursively(staging);
+    }
+  }
+
+  /** Returns the number of reviews. */
+  private static int writeReviews(RestClient api, ProjectName project, Path file)
+      throws IOException {
+    String repository = project.toApiPath();
+    String extensions = repository.replaceFirst("^/api/v3/", "/api/legate/v1/");
+    ArrayNode reviews = api.getAllPages(repository + "/pulls?state=all&sort=created&direction=asc");
+    try (SequenceWriter writer = JSON.writeValuesAsArray(file.toFile())) {
+      for (JsonNode summary : reviews) {
+        int number = summary.path("number").asInt();
+        ObjectNode review = summary.deepCopy();
+        review.set(
+            "revisions", api.getAllPages("%s/pulls/%d/revisions".formatted(extensions, number)));
+        review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
+        review.set(
+            "review_comments",
+            api.getAllPages("%s/pulls/%d/comments".formatted(repository, number)));
+        review.set(
+            "comments", api.getAllPages("%s/issues/%d/comments".formatted(repository, number)));
+        writer.write(review);
+      }
+    }
+    return reviews.size();
+  }
+
+  /** Returns the number of refs. */
+  private int writeRepository(ProjectName project, Path directory) throws IOException {
+    GitProcess git = GitProcess.create(Files.createDirectory(directory), options);
+    git.run("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
+    // The server lists review refs only when it is asked for them by prefix.
+    git.run(
+        "fetch", "--quiet", "origin", "+refs/pull/*:refs/pull/*", "+refs/changes/*:refs/changes/*");
+    if (!skipLfs && git.usesLfs()) {
+      git.run("config", "lfs.url", git.formatRemoteUrl(project) + "/info/lfs");
+      git.run("lfs", "fetch", "--all", "origin");
+      git.run("config", "--unset", "lfs.url");
+    }
+    git.run("config", "--remove-section", "remote.origin");
+    return RemoteRefs.list(git, ".").idsByName().size();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.legate.cli.transfer;
+
+import dev.legate.cli.CommandException;
+import dev.legate.cli.client.ClientOptions;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.ImportSources.Source;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code legate project import}. */
+@Command(
+    name = "import",
+    description =
+        "Import Git repositories with their LFS objects. Run it again to resume or to catch up.")
+public final class ImportCommand implements Callable<Integer> {
+  private static final int MAX_JOBS = 64;
+
+  @Mixin private final ClientOptions options = new ClientOptions();
+
+  @Parameters(
+      paramLabel = "SOURCE",
+      description = "A Git URL, a repository, or a directory of repositories.")
+  private List<String> locations = new ArrayList<>();
+
+  @Option(
+      names = "--list",
+      paramLabel = "FILE",
+      description = "A file of lines SOURCE [OWNER/NAME].")
+  private @Nullable Path listFile;
+
+  @Option(
+      names = "--owner",
+      paramLabel = "LOGIN",
+      description = "Owner of the projects. Default: the first segment of each path.")
+  private @Nullable String owner;
+
+  @Option(names = "--create-owners", description = "Create each missing owner as an organization.")
+  private boolean createOwners;
+
+  @Option(
+      names = "--keep-host-refs",
+      description = "Keep refs/pull/*, refs/changes/* and similar under refs/imported/.")
+  private boolean keepHostRefs;
+
+  @Option(names = "--skip-lfs", description = "Do not copy LFS objects.")
+  private boolean skipLfs;
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      defaultValue = "4",
+      description = "Repositories in parallel. Default: ${DEFAULT-VALUE}.")
+  private int jobCount;
+
+  @Option(
+      names = "--push-size",
+      paramLabel = "MIB",
+      defaultValue = "1024",
+      description = "Approximate size of one push. Default: ${DEFAULT-VALUE}.")
+  private int pushMebibytes;
+
+  @Option(
+      names = "--work-dir",
+      paramLabel = "DIR",
+      description = "Holds the clones of unfinished imports. Default: ${DEFAULT-VALUE}.")
+  private Path workDirectory = Path.of(".legate", "import");
+
+  @Override
+  public Integer call() throws IOException {
+    if (jobCount < 1 || jobCount > MAX_JOBS || pushMebibytes < 1) {
+      throw new CommandException(
+          "--jobs must be between 1 and %d, and --push-size positive".formatted(MAX_JOBS));
+    }
+    List<Source> sources = collectSources();
+    RestClient api = options.createClient();
+    requireOwners(api, sources);
+    // A clone's configuration holds the source's URL, which may contain credentials.
+    Files.createDirectories(
+        workDirectory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    var importer =
+        new ProjectImporter(
+            api,
+            GitProcess.create(workDirectory.toAbsolutePath(), options),
+            new ProjectImporter.Options(keepHostRefs, skipLfs, (long) pushMebibytes << 20));
+    var report = new ImportReport(sources.size(), options.getErr());
+    try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
+      for (Source source : sources) {
+        executor.execute(() -> {
+          try {
+            report.addResult(
+                source, importer.importProject(source, step -> report.printStep(source, step)));
+          } catch (IOException | RuntimeException e) {
+            report.addFailure(
+                source,
+                e instanceof CommandException ? String.valueOf(e.getMessage()) : e.toString());
+          }
+        });
+      }
+    }
+    options.printResult(report.toJson(), report.summarize());
+    return report.isComplete() ? 0 : 1;
+  }
+
+  private List<Source> collectSources() {
+    var sources = new ImportSources(owner);
+    try {
+      for (String location : locations) {
+        sources.add(location);
+      }
+      if (listFile != null) {
+        sources.addList(listFile);
+      }
+    } catch (CharacterCodingException e) {
+      throw new CommandException("--list %s is not UTF-8 text".formatted(listFile), e);
+    } catch (IOException e) {
+      throw new CommandException("Cannot read the sources: " + e, e);
+    }
+    if (sources.toList().isEmpty()) {
+      throw new CommandException("Nothing to import: pass a SOURCE or --list");
+    }
+    return sources.toList();
+  }
+
+  private void requireOwners(RestClient api, List<Source> sources) {
+    String caller = api.get("/api/v3/user").path("login").asText();
+    for (String login :
+        sources.stream().map(source -> source.project().owner()).distinct().toList()) {
+      if (api.send("GET", "/api/v3/users/" + RestClient.encode(login), null).status() != 404) {
+        continue;
+      }
+      if (!createOwners) {
+        throw new CommandException(
+            "The owner %s does not exist; create it or pass --create-owners".formatted(login));
+      }
+      api.post("/api/v3/admin/organizations", Map.of("login", login, "admin", caller));
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package dev.legate.cli.transfer;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.legate.cli.CommandException;
+import dev.legate.cli.catalog.ProjectName;
+import dev.legate.core.catalog.CatalogNames;
+import java.io.IOException;
+import java.net.URL;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns URLs, directories and list files into pairs of a repository and a project name. */
+final class ImportSources {
+  /** Matches {@code scheme://host/path} and the scp-style {@code host:path}. */
+  private static final Pattern URL = Pattern.compile("(?:[a-zA-Z+]+://[^/]*/|[^/]+:)(?<path>.*)");
+
+  /** A repository to import. {@code location} may contain credentials. */
+  record Source(String location, ProjectName project) {
+    String formatProject() {
+      return project.owner() + "/" + project.name();
+    }
+  }
+
+  private final @Nullable String owner;
+  private final Map<String, Source> sourcesByName = new LinkedHashMap<>();
+
+  /** Without {@code owner}, each project's owner is the first segment of its path. */
+  ImportSources(@Nullable String owner) {
+    this.owner = owner;
+  }
+
+  /** Adds a URL, a repository, or every repository below a directory. */
+  void add(String location) throws IOException {
+    Matcher url = URL.matcher(location);
+    if (url.matches()) {
+      put(location, deriveName(location, url.group("path")));
+      return;
+    }
+    Path root = requireDirectory(location);
+    if (isRepository(root)) {
+      put(root.toString(), deriveName(location, String.valueOf(root.getFileName())));
+      return;
+    }
+    List<Path> repositories = findRepositories(root);
+    if (repositories.isEmpty()) {
+      throw new CommandException("No Git repository below " + root);
+    }
+    repositories.forEach(path ->
+        put(path.toString(), deriveName(path.toString(), root.relativize(path).toString())));
+  }
+
+  /** Adds the lines {@code SOURCE [OWNER/NAME]} of a file. Blank lines and comments are skipped. */
+  void addList(Path file) throws IOException {
+    List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      List<String> fields =
+          Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(lines.get(index));
+      if (fields.isEmpty() || fields.getFirst().startsWith("#")) {
+        continue;
+      }
+      try {
+        addFields(fields);
+      } catch (CommandException e) {
+        throw new CommandException("%s:%d: %s".formatted(file, index + 1, e.getMessage()), e);
+      }
+    }
+  }
+
+  List<Source> toList() {
+    return List.copyOf(sourcesByName.values());
+  }
+
+  private void addFields(List<String> fields) throws IOException {
+    String location = fields.getFirst();
+    switch (fields.size()) {
+      case 1 -> add(location);
+      case 2 ->
+          put(
+              URL.matcher(location).matches() ? location : requireDirectory(location).toString(),
+              ProjectName.parse(fields.getLast()));
+      default ->
+          throw new CommandException(
+              "expected SOURCE [OWNER/NAME], but found %d fields".formatted(fields.size()));
+    }
+  }
+
+  private void put(String location, ProjectName project) {
+    var source = new Source(location, project);
+    Source other =
+        sourcesByName.putIfAbsent(CatalogNames.normalize(source.formatProject()), source);
+    if (other != null && !other.location().equals(location)) {
+      throw new CommandException(
+          GitProcess.redact(
+              "%s and %s would both become %s; name them in a --list file"
+                  .formatted(other.location(), location, source.formatProject())));
+    }
+  }
+
+  /** Joins the segments of a nested path with "-", because projects have only two levels. */
+  private ProjectName deriveName(String location, String path) {
+    List<String> segments =
+        Splitter.on('/').omitEmptyStrings().splitToList(path.replaceFirst("\\.git/*$", ""));
+    if (segments.size() < (owner == null ? 2 : 1)) {
+      throw new CommandException(
+          "Cannot derive OWNER/NAME from %s; pass --owner or name it in a --list file"
+              .formatted(GitProcess.redact(location)));
+    }
+    if (owner == null) {
+      return new ProjectName(
+          segments.getFirst(), String.join("-", segments.subList(1, segments.size())));
+    }
+    return new ProjectName(
+        owner, URL.matcher(location).matches() ? segments.getLast() : String.join("-", segments));
+  }
+
+  private static Path requireDirectory(String location) {
+    Path path = Path.of(location).toAbsolutePath().normalize();
+    if (!Files.isDirectory(path)) {
+      throw new CommandException(location + " is neither a URL nor a directory");
+    }
+    return path;
+  }
+
+  private static List<Path> findRepositories(Path root) throws IOException {
+    List<Path> repositories = new ArrayList<>();
+    Files.walkFileTree(
+        root,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            if (!isRepository(directory)) {
+              return FileVisitResult.CONTINUE;
+            }
+            repositories.add(directory);
+            return FileVisitResult.SKIP_SUBTREE;
+          }
+        });
+    Collections.sort(repositories);
+    return repositories;
+  }
+
+  private static boolean isRepository(Path directory) {
+    return Files.exists(directory.resolve(".git"))
+        || (Files.isRegularFile(directory.resolve("HEAD"))
+            && Files.isDirectory(directory.resolve("objects")));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.legate.cli.transfer;
+
+import dev.legate.cli.CommandException;
+import dev.legate.cli.catalog.ProjectName;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.cli.transfer.ImportSources.Source;
+import dev.legate.core.ref.RefNames;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Imports one repository. Refs are pushed last, so a project that has all of them is complete, and
+ * resuming needs no state file.
+ */
+record ProjectImporter(RestClient api, GitProcess git, Options options) {
+  record Options(boolean keepHostRefs, boolean skipLfs, long maxPushBytes) {}
+
+  /** {@code changed} is false if the project already had every ref. */
+  record Result(ImportPlan plan, boolean changed) {}
+
+  Result importProject(Source source, Consumer<String> progress) throws IOException {
+    ProjectName project = source.project();
+    String targetUrl = git.formatRemoteUrl(project);
+    ImportPlan plan =
+        ImportPlan.create(RemoteRefs.list(git, source.location()), options.keepHostRefs());
+    createProjectIfMissing(project, plan.defaultBranch());
+    RemoteRefs target = RemoteRefs.list(git, targetUrl);
+    if (plan.listPendingNames(target).isEmpty()) {
+      skipReviewNumbers(project, plan);
+      return new Result(plan, false);
+    }
+
+    progress.accept("fetching");
+    Mirror mirror =
+        Mirror.open(
+            git,
+            git.directory().resolve(RestClient.encode(source.formatProject()) + ".git"),
+            source.location(),
+            targetUrl);
+    // The source may have changed since it was listed.
+    plan = ImportPlan.create(mirror.listRefs(), options.keepHostRefs());
+    if (!target.idsByName().isEmpty() && !mirror.hasAnyObject(target.idsByName().values())) {
+      throw new CommandException(
+          "the project exists, and none of its refs is part of the source's history");
+    }
+    mirror.deleteRefs(plan.omittedNames());
+    skipReviewNumbers(project, plan);
+    progress.accept("pushing");
+    if (!options.skipLfs()) {
+      mirror.copyLfsObjects();
+    }
+    pushRefs(mirror, plan, target, progress);
+
+    List<String> differing = plan.listPendingNames(RemoteRefs.list(git, targetUrl));
+    if (!differing.isEmpty()) {
+      throw new CommandException(
+          "verification failed: %d refs differ from the source, such as %s"
+              .formatted(differing.size(), differing.getFirst()));
+    }
+    mirror.delete();
+    return new Result(plan, true);
+  }
+
+  private void pushRefs(
+      Mirror mirror, ImportPlan plan, RemoteRefs target, Consumer<String> progress) {
+    List<String> pending = plan.listPendingNames(target);
+    String branch = RefNames.BRANCH_PREFIX + plan.defaultBranch();
+    if (pending.contains(branch)) {
+      mirror.pushHistoryInSteps(
+          branch, target.idsByName().get(branch), options.maxPushBytes(), progress);
+    }
+    mirror.push(pending.stream().map(name -> plan.idsByName().get(name) + ":" + name).toList());
+  }
+
+  private void createProjectIfMissing(ProjectName project, String defaultBranch) {
+    RestResponse response = api.send("GET", project.toApiPath(), null);
+    if (response.status() == 404) {
+      api.post(
+          "/api/legate/v1/repos",
+          Map.of(
+              "owner", project.owner(), "name", project.name(), "default_branch", defaultBranch));
+    } else {
+      response.requireSuccess();
+    }
+  }
+
+  private void skipReviewNumbers(ProjectName project, ImportPlan plan) {
+    if (plan.lastReviewNumber() > 0) {
+      api.post(
+          "/api/legate/v1/repos/%s/%s/review-numbers/skip"
+              .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
+          Map.of("through", plan.lastReviewNumber()));
+    }
+  }
+}

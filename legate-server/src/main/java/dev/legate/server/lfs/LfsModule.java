@@ -1,0 +1,34 @@
+package dev.legate.server.lfs;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
+import dev.legate.server.catalog.CatalogModule;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.NodeStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
+
+/** Wires Git LFS into a node. */
+public final class LfsModule {
+  private final LfsService service;
+  private final LfsTickets tickets;
+
+  public LfsModule(
+      NodeStore store,
+      SiteCluster cluster,
+      Federation federation,
+      CatalogModule catalog,
+      MeterRegistry meters,
+      Clock clock) {
+    service = new LfsService(cluster, federation, store, store.config().maxPackBytes(), meters);
+    tickets = new LfsTickets(catalog.catalog(), catalog.authenticator(), clock);
+  }
+
+  public LfsTickets tickets() {
+    return tickets;
+  }
+
+  public void registerRoutes(Routes routes) {
+    new LfsRoutes(service, tickets).register(routes);
+  }
+}
