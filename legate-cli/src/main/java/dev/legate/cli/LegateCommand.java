@@ -3,6 +3,7 @@ package dev.legate.cli;
 import dev.legate.cli.catalog.ProjectCommand;
 import dev.legate.cli.catalog.UserCommand;
 import dev.legate.cli.local.LocalCommand;
+import dev.legate.cli.review.ReviewCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       ProjectCommand.class,
+      ReviewCommand.class,
       UserCommand.class,
       ServerCommand.class,
       LocalCommand.class,

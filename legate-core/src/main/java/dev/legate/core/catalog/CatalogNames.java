@@ -25,7 +25,6 @@ public final class CatalogNames {
           "assets",
           "avatars",
           "changes",
-          "changes",
           "dashboard",
           "favicon.ico",
           "head",

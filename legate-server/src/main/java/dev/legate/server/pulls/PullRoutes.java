@@ -133,24 +133,29 @@ public final class PullRoutes {
     PullInput input = request.readBody(PullInput.class);
     String branch =
         ReviewListing.removeOwnerPrefix(PullRequests.requireField("head", input.head()));
+    ReviewEdit properties =
+        input.toEdit().toBuilder().addAllAddedReviewers(readAddedReviewers(request)).build();
     respondWithPull(
         request,
         201,
-        services
-            .reviews()
-            .createReview(request.access(), branch, input.toEdit(), request.requestId()));
+        services.reviews().createReview(request.access(), branch, properties, request.requestId()));
   }
 
   private void addReviewers(RequestContext request) {
-    List<ReviewUser> users =
-        readReviewers(
-            request, login -> services.users().requireReader(request.access().project(), login));
-    editPull(request, 201, ReviewEdit.newBuilder().addAllAddedReviewers(users).build());
+    editPull(
+        request,
+        201,
+        ReviewEdit.newBuilder().addAllAddedReviewers(readAddedReviewers(request)).build());
   }
 
   private void removeReviewers(RequestContext request) {
     List<ReviewUser> users = readReviewers(request, services.users()::requireUser);
     editPull(request, 200, ReviewEdit.newBuilder().addAllRemovedReviewers(users).build());
+  }
+
+  private List<ReviewUser> readAddedReviewers(RequestContext request) {
+    return readReviewers(
+        request, login -> services.users().requireReader(request.access().project(), login));
   }
 
   private List<ReviewUser> readReviewers(

@@ -1,0 +1,2 @@
+/** The {@code legate review} commands. */
+package dev.legate.cli.review;
