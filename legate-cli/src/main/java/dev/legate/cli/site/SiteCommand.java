@@ -17,6 +17,7 @@ import dev.legate.cli.client.RestClient;
 import java.io.Console;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -200,9 +201,9 @@ public final class SiteCommand {
   private static void awaitDrain(ClientOptions options, Predicate<JsonNode> peerFilter)
       throws InterruptedException {
     RestClient client = options.createClient();
-    Console console = System.console();
-    DrainProgress progress =
-        new DrainProgress(options.getErr(), console != null && console.isTerminal());
+    boolean terminal =
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    DrainProgress progress = new DrainProgress(options.getErr(), terminal);
     while (true) {
       JsonNode status = client.get(STATUS_PATH);
       if (progress.update(status.path("peers").valueStream().filter(peerFilter).toList())) {

@@ -94,7 +94,10 @@ final class ReplicationRoutes {
   private void getOutbox(RequestContext request) {
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
       LogState log = project.view().log().state();
-      ObjectNode json = Json.object().put("streamFault", Strings.emptyToNull(log.getStreamFault()));
+      ObjectNode json =
+          Json.object()
+              .put("streamFault", Strings.emptyToNull(log.getStreamFault()))
+              .put("retainedRecords", log.getPosition() - log.getTrimmedPosition());
       ObjectNode applied = json.putObject("applied");
       log.getApplied().getHeadsMap().forEach((site, head) -> applied.put(site, head.getSequence()));
       ArrayNode peers = json.putArray("peers");

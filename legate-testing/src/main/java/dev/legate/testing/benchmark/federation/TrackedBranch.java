@@ -1,0 +1,141 @@
+package dev.legate.testing.benchmark.federation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Pushes random commits to one branch, and checks later that a site has exactly those. */
+public final class TrackedBranch {
+  public static final int SMALL_PUSH_BYTES = 2048;
+
+  private final TestUser user;
+  private final TestProject project;
+  private final String ref;
+  private final List<String> acknowledgedIds = new ArrayList<>();
+  private @Nullable SyntheticCommit head;
+
+  /** Tracks a branch that does not exist yet and starts with a root commit. */
+  public TrackedBranch(TestUser user, TestProject project, String name) {
+    this.user = user;
+    this.project = project;
+    this.ref = "refs/heads/" + name;
+  }
+
+  /** Returns a branch that does not exist yet and starts from this one's head. */
+  public synchronized TrackedBranch fork(String name) {
+    TrackedBranch branch = new TrackedBranch(user, project, name);
+    branch.head = head;
+    return branch;
+  }
+
+  public TestProject project() {
+    return project;
+  }
+
+  public String ref() {
+    return ref;
+  }
+
+  /** Pushes a small commit, which must be acknowledged. */
+  @CanIgnoreReturnValue
+  public PushReport push(Endpoint endpoint, String... pushOptions) {
+    return tryPush(endpoint, SMALL_PUSH_BYTES, pushOptions).requireAcknowledged();
+  }
+
+  /** Pushes a commit with {@code byteCount} incompressible bytes. */
+  public synchronized PushReport tryPush(Endpoint endpoint, int byteCount, String... pushOptions) {
+    byte[] content = new byte[byteCount];
+    ThreadLocalRandom.current().nextBytes(content);
+    PackBuilder pack = new PackBuilder();
+    SyntheticCommit commit =
+        head == null
+            ? SyntheticCommit.createRoot(pack, "data", content, "Add data")
+            : head.createChild(pack, "data", content, "Replace data");
+    ObjectId oldId =
+        acknowledgedIds.isEmpty()
+            ? ObjectId.zeroId()
+            : ObjectId.fromString(acknowledgedIds.getLast());
+    try {
+      PushReport report =
+          endpoint
+              .smartHttp(user, project)
+              .push(new RefCommand(ref, oldId, commit.id()), pack.build(), pushOptions);
+      if (report.isAcknowledged()) {
+        head = commit;
+        acknowledgedIds.add(commit.id().name());
+      }
+      return report;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the site that owns the branch, according to {@code endpoint}. */
+  public String getOwner(Endpoint endpoint) {
+    return endpoint
+        .api(user)
+        .get(project.legateApiPath("/leases/explain?scope=" + ref))
+        .path("site")
+        .asText();
+  }
+
+  public void moveLease(Endpoint endpoint, TestSite newOwner) {
+    endpoint
+        .api(user)
+        .post(
+            project.legateApiPath("/leases/grant"), Map.of("scope", ref, "site", newOwner.name()));
+  }
+
+  public JsonNode readHistory(Endpoint endpoint) {
+    return endpoint
+        .api(user)
+        .getAllPages(project.legateApiPath("/ref-history?per_page=100&ref=" + ref));
+  }
+
+  /** Checks that the site has each acknowledged push once, in order, and no other. */
+  public synchronized void verifyHistory(Endpoint endpoint) {
+    List<String> actualIds = readHistory(endpoint).findValuesAsText("newId");
+    checkState(
+        actualIds.equals(acknowledgedIds),
+        "The history of %s in %s at %s has %s updates that differ from the %s acknowledged ones",
+        ref,
+        project.fullName(),
+        endpoint.name(),
+        actualIds.size(),
+        acknowledgedIds.size());
+  }
+
+  /** Like {@link #verifyHistory}, and also fetches every object of the branch. */
+  public synchronized void verifyContent(Endpoint endpoint) {
+    verifyHistory(endpoint);
+    if (acknowledgedIds.isEmpty()) {
+      return;
+    }
+    try {
+      ObjectId headId = ObjectId.fromString(acknowledgedIds.getLast());
+      Set<ObjectId> objects =
+          endpoint.smartHttp(user, project).fetch(List.of(headId), List.of()).verify();
+      checkState(objects.contains(headId), "%s did not send %s", endpoint.name(), headId.name());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

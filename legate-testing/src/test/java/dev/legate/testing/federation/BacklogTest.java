@@ -1,0 +1,49 @@
+package dev.legate.testing.federation;
+
+import static dev.legate.testing.federation.Conditions.sumMetric;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private static final int PACK_BYTES = 32 << 20;
+  private static final String SENT_BYTES = "legate_stream_sent_bytes_total";
+
+  @Test
+  void fullOutboxRefusesPushesAndItsTransferResumesAfterASecondCut() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config("federation.outboxLimitBytes", PACK_BYTES / 2)
+            .start()) {
+      TestSite bangalore = cluster.replica();
+      TestUser user = cluster.createUser("asha");
+      TrackedBranch branch = new TrackedBranch(user, cluster.createProject(user), "bangalore/data");
+      cluster.cutLinkAndAwaitDetection();
+      branch.tryPush(bangalore, PACK_BYTES).requireAcknowledged();
+
+      waitUntil("outbox limit", () -> !branch.tryPush(bangalore, 1).isAcknowledged());
+      assertThat(branch.tryPush(bangalore, 1).rejections().get(branch.ref()))
+          .contains("limit is 16 MiB");
+
+      cluster.setBandwidth(40_000_000);
+      cluster.healLink();
+      waitUntil(
+          "half of the pack", () -> sumMetric(cluster, bangalore, SENT_BYTES) > PACK_BYTES * 0.6);
+      cluster.cutLinkAndAwaitDetection();
+      cluster.healLink();
+      ProcessResult status = bangalore.runCli(user, "site", "status", "--wait").requireSuccess();
+
+      assertThat(status.stderr()).contains("100%");
+      assertThat(sumMetric(cluster, bangalore, SENT_BYTES)).isLessThan(PACK_BYTES * 1.5);
+      branch.verifyContent(cluster.primary());
+      waitUntil("outbox space", () -> branch.tryPush(bangalore, 1).isAcknowledged());
+    }
+  }
+}

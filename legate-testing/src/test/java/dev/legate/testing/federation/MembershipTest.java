@@ -1,0 +1,124 @@
+package dev.legate.testing.federation;
+
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  @Test
+  void addedSiteCatchesUpFromSnapshotsAndReachesOtherReplicasThroughThePrimary() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .spareSites("austin")
+            .config("frankfurt:cluster.payloadRetention", "1s")
+            .config("frankfurt:cluster.recordRetention", "1s")
+            .start()) {
+      TestSite austin = cluster.site("austin");
+      TestUser user = cluster.createUser("asha");
+      TestProject project = cluster.createProject(user);
+      TrackedBranch main = new TrackedBranch(user, project, "main");
+      main.tryPush(cluster.primary(), 3 << 20).requireAcknowledged();
+      TrackedBranch topic = main.fork("bangalore/topic");
+      int earlierNumber = topic.push(cluster.replica(), "review.create").reviewNumbers().getFirst();
+      waitUntil(
+          "log trimming",
+          () ->
+              cluster
+                      .primary()
+                      .api(user)
+                      .get(project.legateApiPath("/outbox"))
+                      .path("retainedRecords")
+                      .asLong(-1)
+                  == 0);
+
+      cluster.startNode(austin.node(0));
+      cluster.primary().runCli(cluster.admin(), "site", "add", "austin").requireSuccess();
+      cluster.awaitReady(austin.node(0));
+
+      topic.verifyContent(austin);
+      assertThat(
+              austin
+                  .api(user)
+                  .get(project.apiPath("/pulls/" + earlierNumber))
+                  .path("state")
+                  .asText())
+          .isEqualTo("open");
+      TrackedBranch local = main.fork("austin/topic");
+      assertThat(local.push(austin, "review.create").reviewNumbers())
+          .hasSize(1)
+          .doesNotContain(earlierNumber);
+      topic.tryPush(austin, 3 << 20).requireAcknowledged();
+      topic.moveLease(austin, austin);
+      topic.push(cluster.replica());
+      cluster.awaitConvergence();
+      for (TestSite site : cluster.sites()) {
+        List.of(main, topic, local).forEach(branch -> branch.verifyContent(site));
+      }
+      assertThat(topic.readHistory(austin).findValuesAsText("site"))
+          .containsExactly("bangalore", "bangalore", "austin");
+      assertThat(
+              cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess().stdout())
+          .contains(" 0 different");
+    }
+  }
+
+  @Test
+  void undeliveredPushOfARetiredSiteBecomesARescueRef() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestSite bangalore = cluster.replica();
+      TestUser user = cluster.createUser("asha");
+      TestProject project = cluster.createProject(user);
+      TrackedBranch branch = new TrackedBranch(user, project, "topic");
+      branch.push(bangalore);
+      cluster.awaitConvergence();
+      cluster.cutLinkAndAwaitDetection();
+      SmartHttpClient replica = bangalore.smartHttp(user, project);
+      PackBuilder pack = new PackBuilder();
+      ObjectId lateId = SyntheticCommit.createRoot(pack, "late", new byte[1], "Late").id();
+      replica
+          .push(
+              new RefCommand(branch.ref(), replica.listRefs().get(branch.ref()), lateId),
+              pack.build())
+          .requireAcknowledged();
+
+      assertThat(
+              frankfurt
+                  .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm", "yes")
+                  .isSuccessful())
+          .isFalse();
+      frankfurt
+          .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm", "bangalore")
+          .requireSuccess();
+      branch.push(frankfurt);
+      cluster.healLink();
+
+      SmartHttpClient primary = frankfurt.smartHttp(user, project);
+      waitUntil(
+          "rescue",
+          () ->
+              lateId.equals(
+                  primary.listRefs("refs/rescue/").get("refs/rescue/bangalore/heads/topic")));
+      assertThat(primary.fetch(List.of(lateId), List.of()).verify()).contains(lateId);
+      branch.verifyContent(frankfurt);
+      TrackedBranch probe = new TrackedBranch(user, project, "bangalore/probe");
+      waitUntil(
+          "read-only replica",
+          () -> probe.tryPush(bangalore, 1).rejections().toString().contains("retired"));
+    }
+  }
+}
