@@ -43,7 +43,7 @@ public record ClusterConfig(
         64L << 20,
         32L << 20,
         Duration.ofDays(7),
-        Duration.ofDays(400));
+        Duration.ofDays(180));
   }
 
   private static <T extends Comparable<T>> void checkAtLeast(String name, T value, T minimum) {

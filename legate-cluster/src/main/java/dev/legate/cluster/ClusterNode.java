@@ -6,6 +6,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.admin.BackupWriter;
+import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.concurrent.PeriodicTask;
@@ -20,6 +22,7 @@ import dev.legate.cluster.shard.LeaderDuties;
 import dev.legate.cluster.shard.Listeners;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.PeerRepairSource;
+import dev.legate.cluster.shard.RetentionEnforcer;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.shard.TransferService;
@@ -54,6 +57,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final CatalogCopy catalog;
   private final ProjectDirectory projectDirectory;
   private final LeaderDuties leaderDuties;
+  private final NodeAdministration administration;
   private final List<PeriodicTask> tasks;
   private final Deadline startupDeadline = Deadline.after(STARTUP_TIMEOUT);
   private volatile boolean startedUp;
@@ -73,6 +77,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
     projectDirectory = new ProjectDirectory(this, localCatalog);
     leaderDuties = new LeaderDuties(context, shards);
+    administration = new NodeAdministration(this, shards);
+    administration.register(rpcServer);
     new TransferService(shards).register(rpcServer);
     context.store().setRepairSource(new PeerRepairSource(context, shards));
     TopologyController controller =
@@ -82,6 +88,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             context.consensus(),
             id -> shards.get(id).client(),
             foundingTopology);
+    RetentionEnforcer retention = new RetentionEnforcer(this, context.config());
     tasks =
         List.of(
             new PeriodicTask(
@@ -92,7 +99,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             new PeriodicTask("topology-controller", Duration.ofMillis(200), controller::advance),
             new PeriodicTask("leader-duties", Duration.ofMillis(250), leaderDuties::advance),
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
-            new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs));
+            new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
+            new PeriodicTask("record-trimming", retention.getInterval(), retention::trimLogs),
+            new PeriodicTask("object-pruning", retention.getInterval(), retention::pruneObjects));
   }
 
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
@@ -148,6 +157,14 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     context.consensus().close();
     tasks.forEach(PeriodicTask::close);
     shards.close();
+  }
+
+  public NodeAdministration administration() {
+    return administration;
+  }
+
+  public BackupWriter backups() {
+    return new BackupWriter(context, shards);
   }
 
   @Override

@@ -24,6 +24,10 @@ public record NodeSettings(
     seeds = List.copyOf(seeds);
   }
 
+  public Path storeDirectory() {
+    return dataDirectory.resolve("store");
+  }
+
   public NodeIdentity identity() {
     return new NodeIdentity(site, self.name());
   }

@@ -18,6 +18,11 @@ public final class SiteBootstrap {
 
   private SiteBootstrap() {}
 
+  /** Returns a count with which the leaders of a failed node spread evenly over two others. */
+  public static int getDefaultShardCount(int nodeCount) {
+    return 2 * Math.max(PlacementPlanner.REPLICA_COUNT, nodeCount);
+  }
+
   /**
    * Marks {@code dataDirectory} as that of a founding node. Every node of {@code nodes} needs the
    * same arguments before its first start.
@@ -51,7 +56,7 @@ public final class SiteBootstrap {
     if (voters.contains(context.nodeName())
         && !directory.exists()
         && applied.equals(LogPosition.NONE)) {
-      directory.createFounder(voters, applied);
+      directory.createFounder(GroupDirectory.FIRST_LINEAGE, voters, applied);
     }
     return Optional.of(topology);
   }

@@ -124,9 +124,7 @@ final class TestSite implements AutoCloseable {
 
   NodeStore openStore(String node) throws IOException {
     return NodeStore.open(
-        getDataDirectory(node).resolve("store"),
-        StorageConfig.defaults(),
-        new SimpleMeterRegistry());
+        settings.get(node).storeDirectory(), StorageConfig.defaults(), new SimpleMeterRegistry());
   }
 
   void start(String... nodes) throws IOException {

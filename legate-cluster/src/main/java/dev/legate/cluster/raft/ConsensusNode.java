@@ -106,6 +106,20 @@ public final class ConsensusNode implements AutoCloseable {
     return Optional.ofNullable(groups.get(groupId));
   }
 
+  /** Returns false if this node's copy of the group belongs to another lineage. */
+  boolean acceptsLineage(int groupId, long lineage) {
+    RatisGroup group = groups.get(groupId);
+    if (group != null) {
+      return group.lineage() == lineage;
+    }
+    GroupDirectory directory = getDirectory(groupId);
+    try {
+      return !directory.exists() || directory.readLineage() == lineage;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   void removeGroup(int groupId, RatisGroup group) {
     groups.remove(groupId, group);
   }

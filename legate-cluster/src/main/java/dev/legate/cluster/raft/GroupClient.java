@@ -151,7 +151,9 @@ public final class GroupClient {
   }
 
   private Optional<MemberStatus> evaluateStatuses(Map<String, MemberStatus> statuses) {
-    Optional<MemberStatus> leader = Quorums.findConfirmedLeader(statuses);
+    Optional<MemberStatus> leader =
+        Quorums.findConfirmedLeader(statuses)
+            .filter(found -> consensus.acceptsLineage(groupId, found.getLineage()));
     if (leader.isPresent()) {
       fastestPeer =
           statuses.values().stream()

@@ -9,7 +9,9 @@ import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,9 +21,14 @@ import java.util.regex.Pattern;
  * marker that its log has been complete. Creation and deletion are atomic.
  */
 public final class GroupDirectory {
+  /** The lineage of a group that has never been restored or recovered by force. */
+  public static final long FIRST_LINEAGE = 1;
+
   private static final String PARENT_NAME = "raft";
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
   private static final String MEMBERS_FILE = "initial-members";
+  private static final String LINEAGE_FILE = "lineage";
+  private static final String LOST_MEMBERS_FILE = "lost-members";
   private static final String HISTORY_MARKER = "has-history";
 
   private final int groupId;
@@ -48,14 +55,19 @@ public final class GroupDirectory {
         .toList();
   }
 
+  public static long generateLineage() {
+    return new SecureRandom().nextLong(FIRST_LINEAGE + 1, Long.MAX_VALUE);
+  }
+
   public boolean exists() {
     // Unlike Files.exists, this does not mistake an I/O error for absence.
     return !Files.notExists(root);
   }
 
   /** Creates a founding member, whose state at {@code position} is the group's whole history. */
-  public void createFounder(List<String> members, LogPosition position) throws IOException {
-    create(members, position, true);
+  public void createFounder(long lineage, List<String> members, LogPosition position)
+      throws IOException {
+    create(lineage, members, position, true);
   }
 
   /**
@@ -63,8 +75,9 @@ public final class GroupDirectory {
    *
    * @param members empty if the entries after the snapshot will supply the membership
    */
-  public void createAfterSnapshot(List<String> members, LogPosition position) throws IOException {
-    create(members, position, false);
+  public void createAfterSnapshot(long lineage, List<String> members, LogPosition position)
+      throws IOException {
+    create(lineage, members, position, false);
   }
 
   public void delete() throws IOException {
@@ -89,23 +102,39 @@ public final class GroupDirectory {
     return root;
   }
 
-  UUID getUuid() {
-    return new UUID(1, groupId);
+  long readLineage() throws IOException {
+    return Long.parseLong(Files.readString(root.resolve(LINEAGE_FILE)));
   }
 
-  LogSegments getSegments() {
-    return new LogSegments(resolveLogDirectory(root), this::clearHistory);
+  /** Includes the lineage, so Ratis itself rejects messages from another one. */
+  UUID getUuid(long lineage) {
+    return new UUID(lineage, groupId);
+  }
+
+  LogSegments getSegments() throws IOException {
+    return new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
   }
 
   public List<String> readInitialMembers() throws IOException {
     return Files.readAllLines(root.resolve(MEMBERS_FILE));
   }
 
-  boolean hasHistory() {
+  /** Tells the next recovery to treat {@code nodes} as having answered with empty disks. */
+  public void writeLostMembers(Set<String> nodes) throws IOException {
+    DurableFiles.write(root.resolve(LOST_MEMBERS_FILE), String.join("\n", nodes).getBytes(UTF_8));
+  }
+
+  Set<String> readLostMembers() throws IOException {
+    Path file = root.resolve(LOST_MEMBERS_FILE);
+    return Files.exists(file) ? Set.copyOf(Files.readAllLines(file)) : Set.of();
+  }
+
+  public boolean hasHistory() {
     return Files.exists(root.resolve(HISTORY_MARKER));
   }
 
-  void markHistory() throws IOException {
+  void markRecovered() throws IOException {
+    Files.deleteIfExists(root.resolve(LOST_MEMBERS_FILE));
     DurableFiles.write(root.resolve(HISTORY_MARKER), new byte[0]);
   }
 
@@ -114,21 +143,22 @@ public final class GroupDirectory {
     DurableFiles.syncDirectory(root);
   }
 
-  private Path resolveLogDirectory(Path base) {
-    return base.resolve(getUuid().toString()).resolve("current");
+  private Path resolveLogDirectory(Path base, long lineage) {
+    return base.resolve(getUuid(lineage).toString()).resolve("current");
   }
 
-  private void create(List<String> members, LogPosition position, boolean hasHistory)
+  private void create(long lineage, List<String> members, LogPosition position, boolean hasHistory)
       throws IOException {
     DurableFiles.createDirectories(parent);
     delete();
-    Path logDirectory = resolveLogDirectory(temporary);
+    Path logDirectory = resolveLogDirectory(temporary, lineage);
     DurableFiles.createDirectories(logDirectory);
     // Ratis would start at term 0, below that of the applied entries.
     DurableFiles.write(
         logDirectory.resolve("raft-meta"),
         ("term=" + position.term() + "\nvotedFor=\n").getBytes(UTF_8));
     DurableFiles.write(temporary.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
+    DurableFiles.write(temporary.resolve(LINEAGE_FILE), Long.toString(lineage).getBytes(UTF_8));
     if (hasHistory) {
       DurableFiles.write(temporary.resolve(HISTORY_MARKER), new byte[0]);
     }

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,7 +81,7 @@ final class LogSegments {
   void prepare(LogPosition applied) throws IOException {
     List<Segment> segments = listSegments();
     if (!segments.isEmpty() && segments.getLast().isOpen()) {
-      rewriteOpenSegment(segments.getLast());
+      rewriteOpenSegment(segments.getLast(), applied);
       segments = listSegments();
     }
     if (segments.isEmpty()) {
@@ -93,11 +94,14 @@ final class LogSegments {
           directory,
           applied,
           firstIndex);
-      lossRecorder.recordLoss();
-      deleteSegments(segments);
+      discardUnapplied(segments);
     } else if (firstIndex <= applied.index() && !contains(segments, applied)) {
-      // A snapshot was imported, and the node stopped before it replaced the log.
-      deleteSegments(segments.reversed());
+      // Either the log is damaged, or it was not yet replaced after the import of a snapshot.
+      discardDamaged(applied);
+      segments = listSegments();
+      if (!segments.isEmpty() && segments.getFirst().startIndex() <= applied.index()) {
+        deleteSegments(segments.reversed());
+      }
     }
   }
 
@@ -119,8 +123,7 @@ final class LogSegments {
         if (expectedNextIndex <= applied.index() + 1) {
           deleteSegments(segments.subList(0, i + 1));
         } else {
-          lossRecorder.recordLoss();
-          deleteSegments(segments.subList(i, segments.size()).reversed());
+          discardUnapplied(segments.subList(i, segments.size()));
         }
         return;
       }
@@ -141,9 +144,15 @@ final class LogSegments {
    * Cuts off a torn tail. It also writes the rest again, because Ratis takes all that it reads for
    * durable, while after a crash or a failed fsync some may exist only in the page cache.
    */
-  private static void rewriteOpenSegment(Segment segment) throws IOException {
+  private void rewriteOpenSegment(Segment segment, LogPosition applied) throws IOException {
     Contents contents = readSegment(segment);
     if (contents.damaged()) {
+      // An applied entry had been flushed, so damage to it is no torn write.
+      if (segment.startIndex() + contents.entries().size() <= applied.index()) {
+        lossRecorder.recordLoss();
+      }
+      Files.copy(
+          segment.path(), resolveDiscardedPath(segment), StandardCopyOption.REPLACE_EXISTING);
       logger.warn(
           "Truncating {} after {} intact entries", segment.path(), contents.entries().size());
     }
@@ -203,6 +212,21 @@ final class LogSegments {
         .flatMap(path -> Segment.parse(path).stream())
         .sorted(Comparator.comparingLong(Segment::startIndex))
         .toList();
+  }
+
+  /** Keeps the files for an operator, because a site of one node has no other copy. */
+  private void discardUnapplied(List<Segment> segments) throws IOException {
+    lossRecorder.recordLoss();
+    for (Segment segment : segments.reversed()) {
+      Files.move(
+          segment.path(), resolveDiscardedPath(segment), StandardCopyOption.REPLACE_EXISTING);
+    }
+    DurableFiles.syncDirectory(directory);
+  }
+
+  private Path resolveDiscardedPath(Segment segment) throws IOException {
+    return Files.createDirectories(directory.resolveSibling("discarded"))
+        .resolve(segment.path().getFileName());
   }
 
   private void deleteSegments(List<Segment> segments) throws IOException {

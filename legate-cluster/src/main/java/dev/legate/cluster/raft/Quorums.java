@@ -55,14 +55,17 @@ public final class Quorums {
   static Optional<MemberStatus> findConfirmedLeader(Map<String, MemberStatus> statuses) {
     for (MemberStatus leader : statuses.values()) {
       if (leader.getLeading()
-          && isQuorum(leader, node -> confirmsTerm(statuses.get(node), leader.getTerm()))) {
+          && isQuorum(leader, node -> confirmsTerm(statuses.get(node), leader))) {
         return Optional.of(leader);
       }
     }
     return Optional.empty();
   }
 
-  private static boolean confirmsTerm(@Nullable MemberStatus status, long term) {
-    return status != null && status.getTermKnown() && status.getTerm() <= term;
+  private static boolean confirmsTerm(@Nullable MemberStatus status, MemberStatus leader) {
+    return status != null
+        && status.getLineage() == leader.getLineage()
+        && status.getTermKnown()
+        && status.getTerm() <= leader.getTerm();
   }
 }

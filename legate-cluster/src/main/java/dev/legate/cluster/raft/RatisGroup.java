@@ -60,24 +60,28 @@ final class RatisGroup implements ConsensusGroup {
   private final int groupId;
   private final GroupDirectory directory;
   private final RaftGroupId ratisGroupId;
-  private final RecoveryGuard guard = new RecoveryGuard();
+  private final long lineage;
+  private final RecoveryGuard guard;
   private final RatisStateMachine stateMachine;
   private final RatisEndpoint endpoint;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final PeriodicTask monitor;
   private final ClientId clientId = ClientId.randomId();
-  private volatile boolean hasHistory;
+  private final boolean hadHistory;
+  private boolean recoveryRecorded;
 
   RatisGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
     this.consensus = consensus;
     this.groupId = groupId;
     directory = consensus.getDirectory(groupId);
-    ratisGroupId = RaftGroupId.valueOf(directory.getUuid());
+    lineage = directory.readLineage();
+    ratisGroupId = RaftGroupId.valueOf(directory.getUuid(lineage));
+    guard = new RecoveryGuard(consensus.nodeName(), directory.readLostMembers());
     LogSegments segments = directory.getSegments();
     segments.prepare(applier.getAppliedPosition());
-    hasHistory = directory.hasHistory();
+    hadHistory = directory.hasHistory();
     stateMachine = new RatisStateMachine(applier, segments);
     endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine);
     server =
@@ -110,6 +114,10 @@ final class RatisGroup implements ConsensusGroup {
     monitor.start();
   }
 
+  long lineage() {
+    return lineage;
+  }
+
   RatisEndpoint endpoint() {
     return endpoint;
   }
@@ -131,7 +139,8 @@ final class RatisGroup implements ConsensusGroup {
     long latestTerm = Math.max(info.getCurrentTerm(), termFloor.orElse(0));
     return MemberStatus.newBuilder()
         .setNode(consensus.nodeName())
-        .setHasHistory(hasHistory)
+        .setLineage(lineage)
+        .setHasHistory(hadHistory || recovered)
         .setTermKnown(termFloor.isPresent())
         .setRecovered(recovered)
         .setTerm(latestTerm)
@@ -289,9 +298,9 @@ final class RatisGroup implements ConsensusGroup {
     if (!status.getRecovered() && (!status.getTermKnown() || status.getLeader().isEmpty())) {
       compareLogs();
     }
-    if (!hasHistory && getStatus().getRecovered()) {
-      directory.markHistory();
-      hasHistory = true;
+    if (!recoveryRecorded && getStatus().getRecovered()) {
+      directory.markRecovered();
+      recoveryRecorded = true;
     }
     endpoint.probeSlowFollowers();
   }
@@ -300,10 +309,7 @@ final class RatisGroup implements ConsensusGroup {
     Optional<Boolean> compared =
         new StatusPoll(consensus, groupId)
             .pollUntil(
-                statuses ->
-                    guard.compareLogs(consensus.nodeName(), statuses)
-                        ? Optional.of(true)
-                        : Optional.empty(),
+                statuses -> guard.compareLogs(statuses) ? Optional.of(true) : Optional.empty(),
                 Optional.empty(),
                 Deadline.after(COMPARISON_TIMEOUT));
     if (compared.isEmpty() && !Thread.currentThread().isInterrupted()) {

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
@@ -24,22 +25,50 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryGuard {
   private record Floor(long term, LogPosition lastEntry) {}
 
+  private final String self;
+  private final Set<String> lostMembers;
   private volatile @Nullable Floor floor;
   private volatile boolean recovered;
   private volatile String waitReason = "comparing logs with the other members";
 
   /**
+   * Creates a guard that does not wait for {@code lostMembers}, which an operator declared lost.
+   */
+  RecoveryGuard(String self, Set<String> lostMembers) {
+    this.self = self;
+    this.lostMembers = lostMembers;
+  }
+
+  /**
    * Evaluates statuses that were all taken after this member started.
    *
-   * @param statuses by node name, including that of {@code self}
+   * @param statuses by node name, including this member's own
    * @return whether they include a witness of every promise
    */
-  boolean compareLogs(String self, Map<String, MemberStatus> statuses) {
+  boolean compareLogs(Map<String, MemberStatus> statuses) {
+    MemberStatus own = statuses.get(self);
+    if (own == null) {
+      return false;
+    }
+    Map<String, MemberStatus> related =
+        Maps.filterValues(
+            statuses,
+            status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
+    boolean sufficient = updateFloor(related);
+    if (!sufficient && related.size() < statuses.size()) {
+      waitReason =
+          "a restore or a forced recovery separated this node's history from that of "
+              + String.join(", ", Sets.difference(statuses.keySet(), related.keySet()));
+    }
+    return sufficient;
+  }
+
+  private boolean updateFloor(Map<String, MemberStatus> statuses) {
     Optional<MemberStatus> newestMembership =
         statuses.values().stream()
             .filter(status -> status.getMembersCount() > 0)
             .max(Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
-    if (newestMembership.isEmpty() || !hasWitnesses(self, newestMembership.get(), statuses)) {
+    if (newestMembership.isEmpty() || !hasWitnesses(newestMembership.get(), statuses)) {
       return false;
     }
     long term = statuses.values().stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
@@ -99,8 +128,7 @@ final class RecoveryGuard {
     return current != null && Quorums.LOG_ORDER.compare(lastEntry, current.lastEntry()) >= 0;
   }
 
-  private boolean hasWitnesses(
-      String self, MemberStatus membership, Map<String, MemberStatus> statuses) {
+  private boolean hasWitnesses(MemberStatus membership, Map<String, MemberStatus> statuses) {
     Function<String, MemberStatus> lookup =
         node -> statuses.getOrDefault(node, MemberStatus.getDefaultInstance());
     if (Quorums.isQuorum(
@@ -108,7 +136,7 @@ final class RecoveryGuard {
       return true;
     }
     Set<String> members = Quorums.listAllMembers(membership);
-    Set<String> silent = Sets.difference(members, statuses.keySet());
+    Set<String> silent = Sets.difference(members, Sets.union(statuses.keySet(), lostMembers));
     if (!silent.isEmpty()) {
       waitReason = "waiting to compare logs with " + String.join(", ", silent);
       return false;

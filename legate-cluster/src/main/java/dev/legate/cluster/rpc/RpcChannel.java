@@ -18,12 +18,10 @@ public final class RpcChannel {
   static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
 
   private static final int MAX_TRAILER_BYTES = 1 << 20;
-  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final NodeIdentity peer;
   private final NettyChannelBuilder builder;
   private volatile ManagedChannel channel;
-  private volatile long lastReconnectNanos = System.nanoTime();
 
   RpcChannel(NodeIdentity peer, String host, int port, ChannelCredentials credentials) {
     this.peer = peer;
@@ -102,11 +100,8 @@ public final class RpcChannel {
   }
 
   /** gRPC would wait up to two minutes before it dials a node that has been down. */
-  private void skipBackoff() {
-    long now = System.nanoTime();
-    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
-        && now - lastReconnectNanos > RECONNECT_INTERVAL_NANOS) {
-      lastReconnectNanos = now;
+  private synchronized void skipBackoff() {
+    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       reconnect();
     }
   }

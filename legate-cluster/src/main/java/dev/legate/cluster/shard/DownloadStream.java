@@ -2,6 +2,7 @@ package dev.legate.cluster.shard;
 
 import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
@@ -13,14 +14,14 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 
 /** The content of one download. It ends normally only if the source sent all of it. */
-public final class DownloadStream extends BlockInputStream {
+final class DownloadStream extends BlockInputStream {
   private final RpcStream<DownloadRequest, BytesValue> stream;
   private final DownloadRequest request;
   private final Duration silenceTimeout;
   private boolean requested;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
 
-  public DownloadStream(NodeContext context, String source, DownloadRequest request) {
+  DownloadStream(NodeContext context, String source, DownloadRequest request) {
     this.request = request;
     // A push waits for its file, so files do not share a connection with snapshots.
     stream =
@@ -29,6 +30,18 @@ public final class DownloadStream extends BlockInputStream {
             .openStream(TransferService.DOWNLOAD);
     silenceTimeout =
         request.hasFile() ? TransferService.SILENCE_TIMEOUT : TransferService.DISK_WORK_TIMEOUT;
+  }
+
+  /** Opens a snapshot with everything that {@code leader} had committed. */
+  static DownloadStream ofSnapshot(NodeContext context, int shardId, MemberStatus leader) {
+    return new DownloadStream(
+        context,
+        leader.getNode(),
+        DownloadRequest.newBuilder()
+            .setShardId(shardId)
+            .setSnapshot(true)
+            .setMinimumIndex(leader.getCommitIndex())
+            .build());
   }
 
   @Override

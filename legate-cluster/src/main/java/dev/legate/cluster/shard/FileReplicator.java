@@ -84,7 +84,9 @@ final class FileReplicator {
 
   private Answer requestPull(String node, DownloadRequest request) {
     try (RpcStream<DownloadRequest, Empty> stream =
-        context.getChannel(node, "control").openStream(TransferService.PULL_FILE)) {
+        context
+            .getChannel(node, NodeContext.CONTROL_CHANNEL)
+            .openStream(TransferService.PULL_FILE)) {
       stream.send(request, TransferService.SILENCE_TIMEOUT);
       stream.finishSending();
       Empty signOfLife;

@@ -26,6 +26,9 @@ public record NodeContext(
     RpcClient rpcClient,
     Listeners listeners,
     MeterRegistry meters) {
+  /** The purpose of the connection for small calls. */
+  public static final String CONTROL_CHANNEL = "cluster-control";
+
   public String nodeName() {
     return settings.self().name();
   }

@@ -227,7 +227,9 @@ final class Replica implements AutoCloseable {
         Quorums.hasSettledMembership(leader)
             && leader.getMembersList().contains(context.nodeName());
     directory.createAfterSnapshot(
-        member ? leader.getMembersList() : List.of(), applier.getAppliedPosition());
+        leader.getLineage(),
+        member ? leader.getMembersList() : List.of(),
+        applier.getAppliedPosition());
     logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
   }
 

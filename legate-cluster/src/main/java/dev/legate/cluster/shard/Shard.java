@@ -14,6 +14,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import io.micrometer.core.instrument.Timer;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,8 +84,7 @@ public final class Shard {
     Replica local = getReplica();
     Timer.Sample sample = Timer.start();
     Deadline deadline = Deadline.after(context.config().requestTimeout());
-    MemberStatus leader =
-        client.confirmLeader(deadline).orElseThrow(() -> context.createOutageRefusal(id));
+    MemberStatus leader = confirmLeader(deadline);
     if (!local.waitUntilCaughtUp(leader, deadline)) {
       throw new RefusedException(
           Refusal.Code.UNAVAILABLE,
@@ -117,6 +117,12 @@ public final class Shard {
     return new ShardLocation(id, List.copyOf(nodes), leader);
   }
 
+  /** Streams the leader's snapshot, with every write that was acknowledged before the call. */
+  public InputStream openSnapshotStream() {
+    return DownloadStream.ofSnapshot(
+        context, id, confirmLeader(Deadline.after(context.config().requestTimeout())));
+  }
+
   long getQueuedBytes() {
     return batcher.getQueuedBytes();
   }
@@ -141,6 +147,10 @@ public final class Shard {
     }
     return placement.getMembersList().contains(node)
         && placement.getTargetMembersList().contains(node);
+  }
+
+  private MemberStatus confirmLeader(Deadline deadline) {
+    return client.confirmLeader(deadline).orElseThrow(() -> context.createOutageRefusal(id));
   }
 
   private RefusedException createNotHeldRefusal() {

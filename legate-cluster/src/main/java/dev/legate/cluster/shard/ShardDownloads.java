@@ -96,13 +96,8 @@ final class ShardDownloads implements AutoCloseable {
   }
 
   void downloadSnapshot(MemberStatus leader, ShardApplier applier) throws IOException {
-    DownloadRequest request =
-        DownloadRequest.newBuilder()
-            .setShardId(shardId)
-            .setSnapshot(true)
-            .setMinimumIndex(leader.getCommitIndex())
-            .build();
-    try (InputStream snapshot = new DownloadStream(context, leader.getNode(), request)) {
+
+    try (InputStream snapshot = DownloadStream.ofSnapshot(context, shardId, leader)) {
       applier.importSnapshot(snapshot);
     }
     context.meters().counter("legate.cluster.snapshots.installed").increment();
@@ -116,12 +111,12 @@ final class ShardDownloads implements AutoCloseable {
             .setIndex(after.index())
             .build();
     return context
-        .getChannel(source, "control")
+        .getChannel(source, NodeContext.CONTROL_CHANNEL)
         .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(4));
   }
 
   /** Returns the shard's other holders, {@code preferredSource} first and the leader next. */
-  List<String> listSources(Optional<String> preferredSource) {
+  private List<String> listSources(Optional<String> preferredSource) {
     Optional<String> leader = client.findLeader();
     Set<String> sources = new LinkedHashSet<>();
     preferredSource.ifPresent(sources::add);

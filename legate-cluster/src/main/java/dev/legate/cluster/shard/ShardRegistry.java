@@ -131,7 +131,8 @@ public final class ShardRegistry implements AutoCloseable {
     if (isHolder(placement)) {
       if (needsFounding(placement)) {
         context.store().openShard(shard.id()).destroy();
-        directory.createFounder(placement.getMembersList(), LogPosition.NONE);
+        directory.createFounder(
+            GroupDirectory.FIRST_LINEAGE, placement.getMembersList(), LogPosition.NONE);
       } else if (scheduledDeletions.containsKey(shard.id())) {
         // Its log still names this node as a member.
         directory.delete();

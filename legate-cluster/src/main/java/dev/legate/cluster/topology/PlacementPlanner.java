@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 
 /** Decides where shards belong. It has no state beyond one plan and does no I/O. */
 public final class PlacementPlanner {
-  static final int REPLICA_COUNT = 3;
+  public static final int REPLICA_COUNT = 3;
 
   /** Bounds the snapshot traffic that mere rebalancing sends to one node. */
   private static final int MAX_INCOMING_MOVES = 2;

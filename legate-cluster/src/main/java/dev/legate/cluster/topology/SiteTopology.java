@@ -66,7 +66,7 @@ public final class SiteTopology implements PeerDirectory {
     return new NodeAddress(node.getName(), node.getHost(), node.getRpcPort(), node.getRaftPort());
   }
 
-  static TopologyNode toTopologyNode(NodeAddress address) {
+  public static TopologyNode toTopologyNode(NodeAddress address) {
     return TopologyNode.newBuilder()
         .setName(address.name())
         .setHost(address.host())

@@ -1,0 +1,57 @@
+package dev.legate.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.legate.cli.CommandException;
+import dev.legate.cluster.SiteBootstrap;
+import dev.legate.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code legate node bootstrap} command. */
+@Command(
+    name = "bootstrap",
+    description = {
+      "Prepare a founding node of a new site.",
+      "Run it once on each node that the configuration lists, before their first start, and never for a node that joins or rejoins an existing site."
+    })
+final class BootstrapCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+  @Mixin private final ConfigOption configOption = new ConfigOption();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description =
+          "Project shards, the same on every node. Default: two for each node, at least 6.")
+  private @Nullable Integer shardCount;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = configOption.load();
+    int count =
+        Objects.requireNonNullElse(
+            shardCount, SiteBootstrap.getDefaultShardCount(config.nodes().size()));
+    try {
+      if (!SiteBootstrap.prepare(config.dataDirectory(), config.site(), config.nodes(), count)) {
+        throw new CommandException(config.dataDirectory() + " already belongs to a site");
+      }
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+    requireNonNull(spec)
+        .commandLine()
+        .getOut()
+        .printf(
+            "Prepared %s as a founding node of site %s, with %d shards.%n",
+            config.node(), config.site(), count);
+    return 0;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.legate.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.legate.cli.CommandException;
+import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.core.RefusedException;
+import dev.legate.server.config.NodeConfig;
+import dev.legate.storage.NodeStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code legate node force-recovery} command. */
+@Command(
+    name = "force-recovery",
+    description = {
+      "Stop shards from waiting for nodes that are lost for good.",
+      "Run it on each surviving node while that node is stopped. A lost node may return only with an empty data directory."
+    })
+final class ForceRecoveryCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+  @Mixin private final ConfigOption configOption = new ConfigOption();
+
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "NODE",
+      description = "The nodes whose data is gone.")
+  private Set<String> lostNodes = new TreeSet<>();
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Continue from this node's copy where it is the last one.")
+  private boolean acceptDataLoss;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = configOption.load();
+    PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    try (NodeStore store = ConfigOption.openStore(config)) {
+      ForcedRecovery recovery = new ForcedRecovery(config.toNodeSettings(), store, lostNodes);
+      if (recovery.getPlan().isEmpty()) {
+        throw new CommandException(
+            "Losing the nodes %s requires no change on %s".formatted(lostNodes, config.node()));
+      }
+      recovery
+          .getPlan()
+          .forEach(
+              (shardId, action) -> out.printf("Shard %d: %s%n", shardId, describeAction(action)));
+      if (recovery.getPlan().containsValue(ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY)
+          && !acceptDataLoss) {
+        throw new CommandException("Nothing was changed. To proceed, add --accept-data-loss");
+      }
+      recovery.execute();
+    } catch (RefusedException e) {
+      throw new CommandException(e.getRefusal().getMessage(), e);
+    }
+    out.println(
+        "Start the node. Then start each lost node with an empty data directory, or replace it.");
+    return 0;
+  }
+
+  private static String describeAction(ForcedRecovery.Action action) {
+    return switch (action) {
+      case SKIP_LOST_MEMBERS -> "a majority survives; no write is lost";
+      case CONTINUE_FROM_THIS_COPY -> "this is the last copy; the latest writes may be lost";
+    };
+  }
+}

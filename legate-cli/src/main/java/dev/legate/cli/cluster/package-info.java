@@ -1,0 +1,2 @@
+/** Commands for a site's nodes, certificates and backups. */
+package dev.legate.cli.cluster;

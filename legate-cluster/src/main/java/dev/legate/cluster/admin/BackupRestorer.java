@@ -1,0 +1,88 @@
+package dev.legate.cluster.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.topology.PlacementPlanner;
+import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.storage.NodeStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Fills an empty node from a backup. The result depends only on the archive and the list of nodes,
+ * so the nodes of a site restore independently and agree.
+ */
+public final class BackupRestorer {
+  private BackupRestorer() {}
+
+  /**
+   * Restores the shards that belong on this node in a site made of the nodes in {@code settings}.
+   *
+   * @param markerKey a site-local key of the catalog, set to tell the site that it was restored
+   * @return the IDs of the restored shards
+   */
+  public static List<Integer> restore(
+      BackupArchive archive, NodeSettings settings, NodeStore store, String markerKey)
+      throws IOException {
+    checkArgument(
+        archive.manifest().getSite().equals(settings.site()),
+        "The backup is not of site %s",
+        settings.site());
+    OfflineNode node = new OfflineNode(settings, store);
+    archive.importShard(
+        SiteCluster.METADATA_SHARD_ID, store.openShard(SiteCluster.METADATA_SHARD_ID));
+    Topology previous = node.readTopology();
+    Topology topology = planTopology(archive, previous, settings);
+    List<ShardPlacement> held =
+        topology.getShardsList().stream()
+            .filter(shard ->
+                !shard.getCreating() && shard.getMembersList().contains(settings.self().name()))
+            .toList();
+    CommandBatch batch =
+        CommandBatch.newBuilder()
+            .setProposer("restore")
+            .setSession(archive.manifest().getBackupId())
+            .addCommands(SiteTopology.createUpdate(previous, topology))
+            .addCommands(createMarker(markerKey))
+            .build();
+    node.beginLineage(SiteCluster.METADATA_SHARD_ID, batch.toByteString());
+    for (ShardPlacement shard : held) {
+      if (shard.getId() != SiteCluster.METADATA_SHARD_ID) {
+        archive.importShard(shard.getId(), store.openShard(shard.getId()));
+        node.beginLineage(shard.getId(), ByteString.EMPTY);
+      }
+      node.foundGroup(shard.getId(), shard.getMembersList(), archive.manifest().getBackupId());
+    }
+    return held.stream().map(ShardPlacement::getId).toList();
+  }
+
+  private static Command createMarker(String key) {
+    LocalMutation.Builder marker =
+        LocalMutation.newBuilder().setKey(key).setValue(ByteString.copyFromUtf8("restored"));
+    return Command.newBuilder().setLocalWrite(LocalWrite.newBuilder().addMutations(marker)).build();
+  }
+
+  private static Topology planTopology(
+      BackupArchive archive, Topology previous, NodeSettings settings) {
+    List<NodeAddress> nodes =
+        Stream.concat(settings.seeds().stream(), Stream.of(settings.self())).distinct().toList();
+    Topology.Builder topology =
+        PlacementPlanner.planSite(settings.site(), nodes, previous.getShardsCount() - 1).toBuilder()
+            .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
+    topology
+        .getShardsBuilderList()
+        .forEach(shard -> shard.setCreating(!archive.hasShard(shard.getId())));
+    return topology.build();
+  }
+}

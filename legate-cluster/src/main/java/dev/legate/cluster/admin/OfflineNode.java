@@ -1,0 +1,69 @@
+package dev.legate.cluster.admin;
+
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.DataDirectoryOwner;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.cluster.shard.ShardApplier;
+import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.core.ProjectView;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.storage.LogPosition;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/** The data directory of a stopped node. Holding its store open keeps the node from starting. */
+final class OfflineNode {
+  /** Puts a new lineage's terms above any that the abandoned one can have reached. */
+  private static final long TERM_GAP = 1L << 32;
+
+  private final NodeSettings settings;
+  private final NodeStore store;
+
+  OfflineNode(NodeSettings settings, NodeStore store) throws IOException {
+    DataDirectoryOwner.claim(settings);
+    this.settings = settings;
+    this.store = store;
+  }
+
+  Topology readTopology() {
+    KeyValueReader reader = store.openShard(SiteCluster.METADATA_SHARD_ID).reader();
+    return SiteTopology.read(new ProjectView(reader, settings.site(), ProjectView.CATALOG_ID));
+  }
+
+  GroupDirectory getDirectory(int shardId) {
+    return new GroupDirectory(settings.dataDirectory(), shardId);
+  }
+
+  /** Returns an applier that throws {@link NoSuchFileException} for a file that this node lacks. */
+  ShardApplier createApplier(int shardId) {
+    ShardStore shard = store.openShard(shardId);
+    ShardApplier.FileProvider localFiles =
+        (projectId, file) -> {
+          if (!shard.objects(projectId).files().has(file)) {
+            throw new NoSuchFileException(file.getSha256());
+          }
+        };
+    return new ShardApplier(settings.site(), shardId, shard, localFiles, (_, _, _) -> {});
+  }
+
+  /**
+   * Durably applies {@code content} as the first entry that the abandoned history does not share.
+   */
+  void beginLineage(int shardId, ByteString content) throws IOException {
+    ShardApplier applier = createApplier(shardId);
+    LogPosition last = applier.getAppliedPosition();
+    applier.apply(new LogPosition(last.term() + TERM_GAP, last.index() + 1), content);
+    store.openShard(shardId).flush();
+  }
+
+  void foundGroup(int shardId, List<String> members, long lineage) throws IOException {
+    getDirectory(shardId)
+        .createFounder(lineage, members, store.openShard(shardId).getAppliedPosition());
+  }
+}

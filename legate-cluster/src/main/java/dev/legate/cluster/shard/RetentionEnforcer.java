@@ -1,0 +1,132 @@
+package dev.legate.cluster.shard;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import dev.legate.cluster.ClusterConfig;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.TrimLog;
+import dev.legate.storage.ProjectObjects;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Trims project logs and prunes unreachable objects, in the shards that this node leads. */
+public final class RetentionEnforcer {
+  private static final Duration MAX_TRIM_INTERVAL = Duration.ofMinutes(10);
+
+  /** Planning a prune walks the whole project. */
+  private static final Duration MAX_PRUNE_INTERVAL = Duration.ofDays(1);
+
+  /** A trim can delete thousands of rows, during which the shard applies nothing else. */
+  private static final int TRIMS_PER_ENTRY = 8;
+
+  private final SiteCluster cluster;
+  private final ClusterConfig config;
+  private final Set<Long> pruneCandidates = ConcurrentHashMap.newKeySet();
+  private final Cache<Long, Boolean> recentlyPruned;
+
+  public RetentionEnforcer(SiteCluster cluster, ClusterConfig config) {
+    this.cluster = cluster;
+    this.config = config;
+    recentlyPruned =
+        Caffeine.newBuilder()
+            .expireAfterWrite(Comparators.min(MAX_PRUNE_INTERVAL, config.recordRetention()))
+            .build();
+  }
+
+  public Duration getInterval() {
+    return Comparators.min(MAX_TRIM_INTERVAL, config.payloadRetention().dividedBy(2));
+  }
+
+  public void trimLogs() {
+    Instant now = Instant.now();
+    TrimLog trim =
+        TrimLog.newBuilder()
+            .setPayloadsBeforeMillis(now.minus(config.payloadRetention()).toEpochMilli())
+            .setRecordsBeforeMillis(now.minus(config.recordRetention()).toEpochMilli())
+            .build();
+    cluster.listShards().stream()
+        .map(ShardLocation::shardId)
+        .filter(cluster::isLeader)
+        .forEach(shardId -> trimShard(shardId, trim));
+  }
+
+  /** Prunes projects that have lost records, because only that can unpin objects. */
+  public void pruneObjects() throws IOException {
+    for (long projectId : pruneCandidates) {
+      if (recentlyPruned.asMap().putIfAbsent(projectId, true) == null) {
+        pruneCandidates.remove(projectId);
+        pruneProject(projectId);
+      }
+    }
+  }
+
+  private void pruneProject(long projectId) throws IOException {
+    ProjectObjects objects;
+    try (ProjectHandle project = cluster.read(projectId)) {
+      objects = project.objects();
+    }
+    Optional<PruneObjects> plan = objects.planPrune();
+    if (plan.isPresent()) {
+      // The plan may be partial, or lose the race with a push.
+      pruneCandidates.add(projectId);
+      cluster.submit(
+          Command.newBuilder().setProjectId(projectId).setPruneObjects(plan.get()).build());
+    }
+  }
+
+  private void trimShard(int shardId, TrimLog trim) {
+    Set<Long> stuck = new HashSet<>();
+    for (List<Long> due = listDue(shardId, trim, stuck);
+        !due.isEmpty();
+        due = listDue(shardId, trim, stuck)) {
+      for (List<Long> projectIds : Lists.partition(due, TRIMS_PER_ENTRY)) {
+        List<LogState> before = readLogStates(shardId, projectIds);
+        cluster
+            .submitAll(
+                projectIds.stream()
+                    .map(id -> Command.newBuilder().setProjectId(id).setTrimLog(trim).build())
+                    .toList())
+            .forEach(RefusedException::requireAccepted);
+        List<LogState> after = readLogStates(shardId, projectIds);
+        for (int i = 0; i < projectIds.size(); i++) {
+          if (after.get(i).getTrimmedPosition() > before.get(i).getTrimmedPosition()) {
+            pruneCandidates.add(projectIds.get(i));
+          } else if (after.get(i).getPayloadTrimmedPosition()
+              == before.get(i).getPayloadTrimmedPosition()) {
+            // A peer has yet to acknowledge the oldest record.
+            stuck.add(projectIds.get(i));
+          }
+        }
+      }
+    }
+  }
+
+  private List<Long> listDue(int shardId, TrimLog trim, Set<Long> excluded) {
+    try (ShardHandle shard = cluster.readShard(shardId)) {
+      return shard.view().listTrimmableProjects(trim).stream()
+          .filter(id -> !excluded.contains(id))
+          .toList();
+    }
+  }
+
+  private List<LogState> readLogStates(int shardId, List<Long> projectIds) {
+    try (ShardHandle shard = cluster.readShard(shardId)) {
+      return projectIds.stream().map(id -> shard.project(id).log().state()).toList();
+    }
+  }
+}

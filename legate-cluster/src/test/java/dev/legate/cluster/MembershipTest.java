@@ -1,0 +1,140 @@
+package dev.legate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.legate.cluster.admin.BackupArchive;
+import dev.legate.cluster.admin.BackupRestorer;
+import dev.legate.cluster.admin.NodeAdministration;
+import dev.legate.storage.NodeStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  private static final int PROJECT_COUNT = 6;
+
+  @TempDir Path directory;
+
+  @Test
+  void growsFromOneNodeToFiveAndOutlivesItsFounder() throws IOException {
+    try (TestSite site = TestSite.create(directory, ClusterConfig.defaults(), 3, "a")) {
+      writeProjects(site, "a");
+      for (String node : List.of("b", "c", "d", "e")) {
+        NodeAddress address = site.configureSpareNode(node);
+        site.start(node);
+        site.getNode("a").administration().addNode(address);
+      }
+      TestSite.waitUntil(() ->
+          countProjectReplicas(site, "a")
+              .equals(Map.of("a", 3L, "b", 3L, "c", 3L, "d", 3L, "e", 3L)));
+
+      site.getNode("e").administration().removeNode("a", false);
+      TestSite.waitUntil(() -> site.getNode("e").listNodes().size() == 4);
+      site.stop("a");
+
+      assertProjectsReadable(site, "e");
+    }
+  }
+
+  @Test
+  void replacesLostNode() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
+      writeProjects(site, "a");
+      site.stop("c");
+      NodeAddress address = site.configureSpareNode("d");
+      NodeAdministration administration = site.getNode("a").administration();
+      assertThatThrownBy(() -> administration.replaceNode("c", address))
+          .hasMessageContaining("does not answer");
+      assertThatThrownBy(() -> administration.removeNode("c", false))
+          .hasMessageContaining("survive no failure");
+
+      site.start("d");
+      administration.replaceNode("c", address);
+      TestSite.waitUntil(
+          () -> countProjectReplicas(site, "a").keySet().equals(Set.of("a", "b", "d")));
+      site.stop("a");
+
+      site.write("d", 1, "other", "value");
+      assertThat(site.read("d", 1, "key")).isEqualTo("value-1");
+    }
+  }
+
+  @Test
+  void replacesOnlyNode() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a")) {
+      writeProjects(site, "a");
+      NodeAddress address = site.configureSpareNode("b");
+      site.start("b");
+      site.getNode("a").administration().replaceNode("a", address);
+      TestSite.waitUntil(() -> site.getNode("b").listNodes().equals(List.of(address)));
+      site.stop("a");
+
+      assertProjectsReadable(site, "b");
+    }
+  }
+
+  @Test
+  void restoresBackupOnOtherNodes() throws IOException {
+    Path file = directory.resolve("backup.zip");
+    try (TestSite site =
+            TestSite.create(directory.resolve("original"), ClusterConfig.defaults(), 3, "a");
+        OutputStream output = Files.newOutputStream(file)) {
+      writeProjects(site, "a");
+      site.getNode("a").backups().writeTo(output);
+    }
+    String[] nodes = {"w", "x", "y", "z"};
+    try (TestSite site =
+            new TestSite(directory.resolve("restored"), ClusterConfig.defaults(), nodes);
+        BackupArchive archive = BackupArchive.open(file)) {
+      for (String node : nodes) {
+        try (NodeStore store = site.openStore(node)) {
+          assertThat(BackupRestorer.restore(archive, site.getSettings(node), store, "marker"))
+              .isNotEmpty();
+        }
+      }
+      site.start(nodes);
+      site.awaitReady(nodes);
+
+      assertProjectsReadable(site, "z");
+      assertThat(site.getNode("z").catalog().local().find("marker")).isPresent();
+    }
+
+    byte[] content = Files.readAllBytes(file);
+    content[100] ^= 1;
+    Files.write(file, content);
+    assertThatThrownBy(() -> BackupArchive.open(file))
+        .hasMessageContaining("not an intact Legate backup");
+  }
+
+  private static void writeProjects(TestSite site, String node) {
+    for (long projectId = 1; projectId <= PROJECT_COUNT; projectId++) {
+      site.write(node, projectId, "key", "value-" + projectId);
+    }
+  }
+
+  private static void assertProjectsReadable(TestSite site, String node) {
+    for (long projectId = 1; projectId <= PROJECT_COUNT; projectId++) {
+      String holder = site.getNode(node).locate(projectId).nodes().getFirst();
+      assertThat(site.read(holder, projectId, "key")).isEqualTo("value-" + projectId);
+    }
+  }
+
+  private static Map<String, Long> countProjectReplicas(TestSite site, String node) {
+    return site.getNode(node).administration().describeNodes().stream()
+        .collect(
+            Collectors.toMap(
+                description -> description.address().name(),
+                description ->
+                    description.shards().stream()
+                        .filter(id -> id != SiteCluster.METADATA_SHARD_ID)
+                        .count()));
+  }
+}

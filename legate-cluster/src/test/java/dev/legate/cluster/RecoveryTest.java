@@ -1,0 +1,224 @@
+package dev.legate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What happens to acknowledged writes when disks are lost, rolled back or damaged. */
+class RecoveryTest {
+  private static final long PROJECT_ID = 7;
+  private static final ClusterConfig CONFIG =
+      TestSite.createConfig(Duration.ofSeconds(4), 64 << 10);
+
+  @TempDir Path directory;
+  private TestSite site;
+
+  @BeforeEach
+  void startSite() throws IOException {
+    site = TestSite.create(directory, CONFIG, 1, "a", "b", "c");
+    site.write("a", PROJECT_ID, "key", "old");
+    for (String node : List.of("a", "b", "c")) {
+      assertThat(site.read(node, PROJECT_ID, "key")).isEqualTo("old");
+    }
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  @Test
+  void rolledBackNodeDoesNotElectLeaderThatLacksAcknowledgedWrite() throws IOException {
+    site.stop("b");
+    site.saveDisk("b");
+    site.start("b");
+    site.awaitReady("b");
+    writeOnlyToAAndBThenStop();
+    site.rollBackDisk("b");
+
+    assertShardWaitsForA();
+  }
+
+  @Test
+  void wipedNodeDoesNotElectLeaderThatLacksAcknowledgedWrite() throws IOException {
+    writeOnlyToAAndBThenStop();
+    site.wipeDisk("b");
+
+    assertShardWaitsForA();
+  }
+
+  @Test
+  void repeatedBootstrapOfWipedNodeLosesNothing() throws IOException {
+    writeOnlyToAAndBThenStop();
+    site.wipeDisk("b");
+    SiteBootstrap.prepare(
+        site.getDataDirectory("b"), TestSite.SITE, site.getSettings("b").seeds(), 1);
+
+    assertShardWaitsForA();
+  }
+
+  @Test
+  void survivingMajorityContinuesOnceOperatorDeclaresThirdNodeLost() throws IOException {
+    writeOnlyToAAndBThenStop();
+    forceRecovery("b", ForcedRecovery.Action.SKIP_LOST_MEMBERS, "a");
+    forceRecovery("c", ForcedRecovery.Action.SKIP_LOST_MEMBERS, "a");
+    site.start("b", "c");
+
+    assertNodesRead("new", "b", "c");
+  }
+
+  @Test
+  void lastCopyWaitsForOperatorAndThenRefillsOtherNodes() throws IOException {
+    writeOnlyToAAndBThenStop();
+    site.wipeDisk("b");
+    site.wipeDisk("c");
+    site.start("a", "b", "c");
+    assertReadIsRefused("a");
+
+    site.stop("a");
+    forceRecovery("a", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "b", "c");
+    site.start("a");
+
+    assertNodesRead("new", "a", "b", "c");
+  }
+
+  @Test
+  void nodesDeclaredLostDoNotServeAbandonedHistory() throws IOException {
+    writeOnlyToAAndBThenStop();
+    forceRecovery("c", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "a", "b");
+    site.start("a", "b", "c");
+
+    assertNodesRead("old", "c");
+    assertReadIsRefused("a");
+  }
+
+  @Test
+  void wholeSiteRestartsWithTornLogTails() throws IOException {
+    site.stop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      // The length of an entry, followed by preallocated space in place of its content.
+      byte[] tornEntry = new byte[4096];
+      tornEntry[0] = 100;
+      Files.write(
+          listSegments(node, "log_inprogress_.*").getFirst(), tornEntry, StandardOpenOption.APPEND);
+    }
+    site.start("a", "b", "c");
+
+    assertNodesRead("old", "a", "b", "c");
+  }
+
+  @Test
+  void damagedLogsAreRepairedFromOtherNodes() throws IOException {
+    writeFiller(10);
+    site.write("a", PROJECT_ID, "key", "new");
+    for (String segmentPattern : List.of("log_\\d+-\\d+", "log_inprogress_.*")) {
+      assertNodesRead("new", "b");
+      site.stop("b");
+      Path segment = listSegments("b", segmentPattern).getLast();
+      byte[] content = Files.readAllBytes(segment);
+      content[20] ^= 1;
+      Files.write(segment, content);
+      site.start("b");
+      site.awaitReady("b");
+      writeFiller(1);
+    }
+    site.stop("a");
+    site.write("b", PROJECT_ID, "key", "newest");
+
+    assertNodesRead("newest", "b", "c");
+  }
+
+  @Test
+  void nodeBehindPurgedLogCatchesUpFromSnapshot() throws IOException {
+    site.stop("c");
+    TestSite.waitUntil(() -> {
+      writeFiller(1);
+      return listSegments("a", "log_\\d-\\d+").isEmpty()
+          && listSegments("b", "log_\\d-\\d+").isEmpty()
+          && !listSegments("a", "log_\\d+-\\d+").isEmpty();
+    });
+    site.write("a", PROJECT_ID, "key", "new");
+    site.start("c");
+
+    assertNodesRead("new", "c");
+    assertThat(site.getMeters("c").counter("legate.cluster.snapshots.installed").count())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void lostDatabaseIsRebuilt() throws IOException {
+    site.stop("c");
+    Disk.deleteRecursively(site.getSettings("c").storeDirectory());
+    site.start("c");
+
+    assertNodesRead("old", "c");
+  }
+
+  private void writeOnlyToAAndBThenStop() {
+    site.stop("c");
+    site.write("a", PROJECT_ID, "key", "new");
+    site.stop("a", "b");
+  }
+
+  private void writeFiller(int entryCount) {
+    for (int i = 0; i < entryCount; i++) {
+      site.write("a", PROJECT_ID, "filler", "x".repeat(20_000));
+    }
+  }
+
+  private void assertShardWaitsForA() throws IOException {
+    site.start("b", "c");
+    assertReadIsRefused("c");
+    site.start("a");
+    assertNodesRead("new", "a", "b", "c");
+  }
+
+  private void assertReadIsRefused(String node) {
+    assertThatThrownBy(() -> site.read(node, PROJECT_ID, "key"))
+        .hasMessageContaining("no working majority");
+  }
+
+  private void assertNodesRead(String expected, String... nodes) {
+    site.awaitReady(nodes);
+    for (String node : nodes) {
+      assertThat(site.read(node, PROJECT_ID, "key")).as(node).isEqualTo(expected);
+    }
+  }
+
+  private void forceRecovery(String node, ForcedRecovery.Action expectedAction, String... lostNodes)
+      throws IOException {
+    try (NodeStore store = site.openStore(node)) {
+      ForcedRecovery recovery =
+          new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes));
+      assertThat(recovery.getPlan()).isEqualTo(Map.of(0, expectedAction, 1, expectedAction));
+      recovery.execute();
+    }
+  }
+
+  private List<Path> listSegments(String node, String namePattern) throws IOException {
+    Path log =
+        site.getDataDirectory(node)
+            .resolve("raft/shard-1/" + new UUID(GroupDirectory.FIRST_LINEAGE, 1) + "/current");
+    return Disk.listDirectory(log).stream()
+        .filter(path -> path.getFileName().toString().matches(namePattern))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.legate.server.cluster;
+
+import static dev.legate.server.http.AccessRule.SITE_ADMIN;
+
+import com.google.common.base.Strings;
+import dev.legate.cluster.ClusterNode;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.admin.BackupWriter;
+import dev.legate.cluster.admin.NodeAdministration;
+import dev.legate.cluster.admin.NodeDescription;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets an administrator manage the nodes of this site and download a backup of it. */
+public final class ClusterRoutes {
+  private static final Logger logger = LoggerFactory.getLogger(ClusterRoutes.class);
+  private static final String NODES = "/api/legate/v1/nodes";
+
+  private record NodeRequest(
+      @Nullable String name, @Nullable String host, int rpcPort, int raftPort) {
+    NodeAddress toAddress() {
+      try {
+        return new NodeAddress(
+            Strings.nullToEmpty(name), Strings.nullToEmpty(host), rpcPort, raftPort);
+      } catch (IllegalArgumentException e) {
+        throw new RefusedException(Refusal.Code.INVALID, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private record NodeResponse(
+      String name,
+      String host,
+      int rpcPort,
+      int raftPort,
+      String state,
+      boolean leaving,
+      List<Integer> shards,
+      List<Integer> ledShards,
+      List<Integer> movingShards,
+      List<String> problems) {
+    static NodeResponse of(NodeDescription node) {
+      NodeAddress address = node.address();
+      return new NodeResponse(
+          address.name(),
+          address.host(),
+          address.rpcPort(),
+          address.raftPort(),
+          node.state().name().toLowerCase(Locale.ROOT),
+          node.leaving(),
+          node.shards(),
+          node.ledShards(),
+          node.movingShards(),
+          node.problems().entrySet().stream()
+              .map(problem -> "shard %d: %s".formatted(problem.getKey(), problem.getValue()))
+              .toList());
+    }
+  }
+
+  private final NodeAdministration nodes;
+  private final BackupWriter backups;
+
+  public ClusterRoutes(ClusterNode cluster) {
+    nodes = cluster.administration();
+    backups = cluster.backups();
+  }
+
+  public void register(Routes routes) {
+    routes.get(NODES, SITE_ADMIN, request -> respondWithNodes(request, 200));
+    routes.post(NODES, SITE_ADMIN, this::addNode);
+    routes.delete(NODES + "/{node}", SITE_ADMIN, this::removeNode);
+    routes.post(NODES + "/{node}/replacement", SITE_ADMIN, this::replaceNode);
+    routes.post("/api/legate/v1/backup", SITE_ADMIN, this::createBackup);
+  }
+
+  private void addNode(RequestContext request) {
+    NodeAddress address = request.readBody(NodeRequest.class).toAddress();
+    nodes.addNode(address);
+    logger.info("{} added the node {}", request.principal().login(), address.name());
+    respondWithNodes(request, 202);
+  }
+
+  private void removeNode(RequestContext request) {
+    String name = request.pathParam("node");
+    nodes.removeNode(name, request.queryParam("force").map(Boolean::parseBoolean).orElse(false));
+    logger.info("{} removed the node {}", request.principal().login(), name);
+    respondWithNodes(request, 202);
+  }
+
+  private void replaceNode(RequestContext request) {
+    String name = request.pathParam("node");
+    NodeAddress address = request.readBody(NodeRequest.class).toAddress();
+    nodes.replaceNode(name, address);
+    logger.info(
+        "{} replaced the node {} with {}", request.principal().login(), name, address.name());
+    respondWithNodes(request, 202);
+  }
+
+  private void respondWithNodes(RequestContext request, int status) {
+    request.respond(status, nodes.describeNodes().stream().map(NodeResponse::of).toList());
+  }
+
+  private void createBackup(RequestContext request) throws IOException {
+    logger.info("{} started a backup", request.principal().login());
+    request.http().contentType("application/zip");
+    backups.writeTo(request.http().res().getOutputStream());
+  }
+}

@@ -1,0 +1,2 @@
+/** The REST API for a site's nodes and backups. */
+package dev.legate.server.cluster;
