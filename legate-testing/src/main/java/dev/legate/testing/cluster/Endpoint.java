@@ -41,6 +41,11 @@ public sealed interface Endpoint permits TestSite, TestNode {
 
   /** Runs the {@code legate} command in a new process, with LEGATE_URL and LEGATE_TOKEN set. */
   default ProcessResult runCli(TestUser user, String... arguments) {
+    return ProcessResult.run(prepareCli(user, arguments), Duration.ofMinutes(10));
+  }
+
+  /** Returns the process that {@link #runCli} runs, for a caller that sets its directory. */
+  default ProcessBuilder prepareCli(TestUser user, String... arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -53,6 +58,6 @@ public sealed interface Endpoint permits TestSite, TestNode {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("LEGATE_URL", url().toString());
     builder.environment().put("LEGATE_TOKEN", user.token());
-    return ProcessResult.run(builder, Duration.ofMinutes(10));
+    return builder;
   }
 }

@@ -1,0 +1,156 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static dev.legate.testing.review.ReviewFixture.listValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReviewThroughCutTest {
+  private final ReviewFixture fixture;
+  private final TestSite primary;
+  private final TestSite replica;
+  private final RestClient ben;
+
+  ReviewThroughCutTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    primary = fixture.primary;
+    replica = fixture.replica;
+    ben = replica.api(fixture.ben);
+  }
+
+  @Test
+  void reviewingContinuesMergesAreRefusedAndConversationsConverge() {
+    int remote = fixture.openReview(primary, "remote", "a.txt", "a\n");
+    int local = fixture.openReview(replica, "local", "b.txt", "b\n");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+
+    fixture.commentOnLine(replica, remote, 1, "From Bangalore");
+    fixture.commentOnLine(primary, remote, 1, "From Frankfurt");
+    fixture.approveReview(replica, fixture.ben, local);
+    Map<String, ?> vote =
+        Map.of(
+            "event",
+            "APPROVE",
+            "body",
+            "Good",
+            "comments",
+            List.of(Map.of("path", "a.txt", "line", 1, "body", "With the vote")));
+    assertRefused(
+        ben.send("POST", fixture.formatPullPath(remote, "/reviews"), vote),
+        503,
+        "saved as your draft");
+    assertThat(listValues(fixture.getReview(remote, "/threads"), "/comments/0/final"))
+        .containsExactly("false");
+    assertRefused(fixture.tryMerge(replica, local, Map.of()), 503, "site_disconnected");
+    assertRefused(fixture.tryMerge(primary, local, Map.of()), 503, "site_disconnected");
+    int ownedByPrimary = fixture.openReview(primary, "own", "c.txt", "c\n");
+    fixture.approveReview(primary, fixture.ben, ownedByPrimary);
+    fixture.tryMerge(primary, ownedByPrimary, Map.of()).requireSuccess();
+
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    assertThat(fixture.getReview(local, "").path("state").asText()).isEqualTo("open");
+    fixture.tryMerge(replica, local, Map.of()).requireSuccess();
+    assertThat(
+            ben.post(fixture.formatReviewPath(remote, "/draft/publish"), null)
+                .path("state")
+                .asText())
+        .isEqualTo("APPROVED");
+    fixture.cluster.awaitConvergence();
+
+    JsonNode threads = fixture.getReview(remote, "/threads");
+    assertThat(listValues(threads, "/comments/0/body"))
+        .containsExactly("From Bangalore", "From Frankfurt", "With the vote");
+    assertThat(primary.api(fixture.ben).get(fixture.formatReviewPath(remote, "/threads")))
+        .isEqualTo(threads);
+  }
+
+  @Test
+  void mergeWhenReadyIsEvaluatedAfreshAfterTheCut() {
+    int objected = openApprovedReview(primary, "objected");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    int conflicting = openApprovedReview(replica, "conflicting");
+    int canceled = openApprovedReview(replica, "canceled");
+    int superseded = openApprovedReview(replica, "superseded");
+    int ready = openApprovedReview(replica, "ready");
+    for (int number : List.of(objected, conflicting, canceled, superseded, ready)) {
+      assertThat(
+              ben.put(fixture.formatReviewPath(number, "/auto-merge"), null).path("state").asText())
+          .isEqualTo("open");
+    }
+    ben.delete(fixture.formatReviewPath(canceled, "/auto-merge"));
+    fixture.git.run("switch", "bangalore/superseded");
+    fixture.git.run("commit", "--amend", "--message", "Reworded");
+    fixture.push(replica, "HEAD");
+    primary
+        .api(fixture.chen)
+        .post(fixture.formatPullPath(objected, "/reviews"), Map.of("event", "REQUEST_CHANGES"));
+    fixture.git.run("switch", "main");
+    fixture.git.commitFile("conflicting", "other\n", "Conflict");
+    fixture.push(primary, "main");
+
+    fixture.cluster.healLink();
+
+    awaitMerged(ready);
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .until(() -> fixture.getReview(conflicting, "").path("auto_merges").isEmpty());
+    assertThat(fixture.getReview(conflicting, "").path("attention").toString())
+        .contains("merge when ready failed");
+    assertThat(fixture.getReview(objected, "").path("state").asText()).isEqualTo("open");
+    fixture.approveReview(primary, fixture.chen, objected);
+    awaitMerged(objected);
+    assertThat(fixture.fetchAndRun("ls-tree", "--name-only", "origin/main"))
+        .isEqualTo("app.txt\nconflicting\nobjected\nready\n");
+  }
+
+  @Test
+  void replicaMergesIntoItsOwnBranchAndUploadsDuplicatesDuringACut() {
+    fixture.push(replica, "main:refs/heads/bangalore/integration");
+    fixture.git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
+    int original = fixture.push(primary, "HEAD:refs/for/main").getFirst();
+    fixture.cluster.awaitConvergence();
+    int fromPrimary = fixture.push(primary, "HEAD:refs/for/bangalore/integration").getFirst();
+    fixture.tryMerge(primary, fromPrimary, Map.of()).requireSuccess();
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+
+    fixture.git.commitFile("b.txt", "b\n", "Second");
+    fixture
+        .tryMerge(
+            replica,
+            fixture.push(replica, "HEAD:refs/for/bangalore/integration").getFirst(),
+            Map.of())
+        .requireSuccess();
+    fixture.git.run("reset", "--hard", "HEAD~");
+    fixture.git.run("commit", "--amend", "--message", "Reworded\n\nChange-Id: Ia");
+
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").requireSuccess().stderr())
+        .contains("duplicate of #" + original);
+    assertThat(fixture.getReview(original, "").path("duplicates")).hasSize(1);
+  }
+
+  private int openApprovedReview(TestSite site, String name) {
+    int number = fixture.openReview(site, name, name, "text\n");
+    fixture.approveReview(site, fixture.ben, number);
+    return number;
+  }
+
+  private void awaitMerged(int number) {
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .until(() -> fixture.getReview(number, "").path("state").asText().equals("merged"));
+  }
+}
