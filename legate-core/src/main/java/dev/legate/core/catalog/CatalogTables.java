@@ -39,7 +39,7 @@ final class CatalogTables {
   /** Keyed by (organization ID, team ID, user ID). */
   static final Table<Membership> MEMBERSHIPS_BY_GROUP = Table.ofMessages(0x4c, Membership.parser());
 
-  /** The only table that holds deleted projects. */
+  /** Includes deleted projects, which the indexes by name do not. */
   static final Table<Project> PROJECTS = Table.ofMessages(0x4d, Project.parser());
 
   static final Table<Project> PROJECTS_BY_NAME = Table.ofMessages(0x4e, Project.parser());
@@ -50,6 +50,8 @@ final class CatalogTables {
 
   /** Keyed by (user or team ID, catalog version, resource ID). */
   static final Table<Revocation> REVOCATIONS = Table.ofMessages(0x53, Revocation.parser());
+
+  static final Table<Project> DELETED_PROJECTS = Table.ofMessages(0x54, Project.parser());
 
   private CatalogTables() {}
 

@@ -221,6 +221,11 @@ public final class CatalogView {
     return tables.list(CatalogTables.CLOSING_PROJECTS, Key.EMPTY);
   }
 
+  public Stream<Project> streamDeletedProjects() {
+    return stream(
+        CatalogTables.DELETED_PROJECTS, Key.EMPTY, Key.EMPTY, project -> Key.of(project.getId()));
+  }
+
   public Grant.Role getGrantedRole(long projectId, long granteeId) {
     return tables
         .find(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId))

@@ -178,6 +178,7 @@ final class CatalogWriter {
     List<Row<?>> rows = new ArrayList<>();
     rows.add(new Row<>(CatalogTables.PROJECTS, Key.of(project.getId()), project));
     if (lifecycle == Lifecycle.DELETED) {
+      rows.add(new Row<>(CatalogTables.DELETED_PROJECTS, Key.of(project.getId()), project));
       return rows;
     }
     Key nameKey = createProjectKey(project);

@@ -74,6 +74,12 @@ final class ProjectHandler {
       checkTransition(previous, update.getLifecycle());
       project.setLifecycle(update.getLifecycle());
     }
+    project.setPurged(previous.getPurged() || update.getPurge());
+    if (project.getPurged() && project.getLifecycle() != Lifecycle.DELETED) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "project %d cannot be both erased and restored".formatted(project.getId()));
+    }
     if (!project.build().equals(previous)) {
       putProject(project);
     }
@@ -122,7 +128,7 @@ final class ProjectHandler {
     requireAbsent(
         catalog
             .findProject(project.getOwnerLogin(), project.getName())
-            .filter(other -> other.getId() != project.getId()),
+            .filter(other -> other.getId() != project.getId() && !project.getPurged()),
         "project " + CatalogNames.formatFullName(project));
     transaction.put(CatalogChange.newBuilder().setProject(project));
   }

@@ -27,7 +27,7 @@ public final class AuditModule implements AutoCloseable {
   /** Beyond this, reports are dropped. The audit log still flags the records. */
   private static final int MAX_QUEUED_RECORDS = 10_000;
 
-  private final SiteCluster cluster;
+  private final AuditLog log;
   private final Catalog catalog;
   private final Counter flaggedWrites;
   private final ExecutorService checker =
@@ -42,7 +42,7 @@ public final class AuditModule implements AutoCloseable {
 
   public AuditModule(
       SiteCluster cluster, Federation federation, Catalog catalog, MeterRegistry meters) {
-    this.cluster = cluster;
+    this.log = new AuditLog(cluster, catalog);
     this.catalog = catalog;
     this.flaggedWrites = meters.counter("legate.audit.flagged.writes");
     cluster.addRecordListener((shardId, _, records) -> {
@@ -55,8 +55,12 @@ public final class AuditModule implements AutoCloseable {
     });
   }
 
+  public AuditLog log() {
+    return log;
+  }
+
   public void registerRoutes(Routes routes) {
-    new AuditRoutes(cluster, catalog).register(routes);
+    AuditRoutes.register(routes, log);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.legate.server.catalog;
 
 import dev.legate.server.auth.OidcConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,23 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param oidc the identity provider for web sign-in
  * @param webhookAllowList hosts that webhooks may call: {@code ci.example.com}, {@code
  *     *.example.com} or an IP address, each with an optional port. Empty allows none.
+ * @param deletedProjectRetention how long a deleted project can be restored, before it is erased
  */
 public record CatalogConfig(
-    @Nullable FirstAdmin firstAdmin, @Nullable OidcConfig oidc, List<String> webhookAllowList) {
+    @Nullable FirstAdmin firstAdmin,
+    @Nullable OidcConfig oidc,
+    List<String> webhookAllowList,
+    Duration deletedProjectRetention) {
 
   /** The first administrator, whose token is the content of {@code tokenFile}. */
-  public record FirstAdmin(String login, Path tokenFile) {
-    public FirstAdmin {
-      Objects.requireNonNull(login, "catalog.firstAdmin.login is required");
-      Objects.requireNonNull(tokenFile, "catalog.firstAdmin.tokenFile is required");
-    }
-  }
+  public record FirstAdmin(String login, Path tokenFile) {}
 
   public CatalogConfig {
     webhookAllowList = List.copyOf(Objects.requireNonNullElse(webhookAllowList, List.of()));
   }
 
   public static CatalogConfig defaults() {
-    return new CatalogConfig(null, null, List.of());
+    return new CatalogConfig(null, null, List.of(), Duration.ofDays(30));
   }
 }

@@ -6,10 +6,12 @@ import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.auth.OidcService;
 import dev.legate.server.auth.SessionService;
 import dev.legate.server.http.Routes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
+import java.util.Optional;
 
 /** Wires authentication, authorization and the catalog's services. */
 public final class CatalogModule implements AutoCloseable {
@@ -18,6 +20,7 @@ public final class CatalogModule implements AutoCloseable {
   private final Authenticator authenticator;
   private final Authorizer authorizer;
   private final SessionService sessions;
+  private final Optional<OidcService> oidc;
   private final UserService users;
   private final OrganizationService organizations;
   private final ProjectService projects;
@@ -42,7 +45,10 @@ public final class CatalogModule implements AutoCloseable {
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     projects = new ProjectService(catalog, federation, closer);
     protection = new ProtectionService(cluster, federation);
-    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config);
+    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
+    oidc =
+        Optional.ofNullable(config.oidc())
+            .map(provider -> new OidcService(provider, catalog, authenticator));
   }
 
   public Catalog catalog() {
@@ -59,6 +65,11 @@ public final class CatalogModule implements AutoCloseable {
 
   public SessionService sessions() {
     return sessions;
+  }
+
+  /** Returns single sign-on, if a provider is configured. */
+  public Optional<OidcService> oidc() {
+    return oidc;
   }
 
   public UserService users() {

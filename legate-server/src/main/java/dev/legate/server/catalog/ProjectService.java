@@ -127,10 +127,7 @@ public final class ProjectService {
 
   public Stream<Project> streamDeletedProjects(Principal caller) {
     caller.requireSiteAdmin();
-    return catalog
-        .syncView()
-        .streamProjectsById(0)
-        .filter(project -> project.getLifecycle() == Project.Lifecycle.DELETED);
+    return catalog.syncView().streamDeletedProjects().filter(project -> !project.getPurged());
   }
 
   /** Brings a deleted project back as an archived one. */

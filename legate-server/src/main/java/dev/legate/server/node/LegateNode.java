@@ -3,6 +3,7 @@ package dev.legate.server.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.FederationNode;
+import dev.legate.server.audit.AuditModule;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
@@ -10,7 +11,9 @@ import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
+import dev.legate.server.repository.RepositoryRoutes;
 import dev.legate.server.site.SiteModule;
+import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -88,10 +91,25 @@ public final class LegateNode implements AutoCloseable {
             new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
     GitModule git =
         new GitModule(config.git(), cluster, federation, reviews.services().uploads(), meters);
+    WebhookModule webhooks =
+        closeOnStop(
+            new WebhookModule(
+                config.catalog(),
+                cluster,
+                federation,
+                catalog.catalog(),
+                reviews.webhookEvents(),
+                meters,
+                clock));
+    AuditModule audit =
+        closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), meters));
 
     new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
     git.registerRoutes(routes);
     catalog.registerRoutes(routes);
+    RepositoryRoutes.register(routes, cluster, federation, catalog.protection(), diffs);
+    webhooks.registerRoutes(routes);
+    audit.registerRoutes(routes);
     reviews.registerRoutes(routes);
     new WebModule(config, cluster, federation, catalog, reviews, diffs, clock)
         .registerRoutes(routes);

@@ -20,6 +20,7 @@ import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.Json;
 import dev.legate.server.repository.CommitJson;
 import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.webhook.WebhookEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +31,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Translates the review changes of a record into GitHub's webhook events. */
-public final class ReviewWebhookEvents {
-  /** {@code payload} lacks the {@code repository} and {@code sender} that every event has. */
-  public record Event(String name, ObjectNode payload) {}
+public final class ReviewWebhookEvents implements WebhookEvent.Source {
 
   private final PullRenderers renderers;
 
@@ -44,10 +43,11 @@ public final class ReviewWebhookEvents {
    * Returns the events of {@code record}, which {@code handle} has applied. Their number and order
    * depend only on the record, so an index into the list identifies a delivery.
    */
-  public List<Event> createEvents(
+  @Override
+  public List<WebhookEvent> createEvents(
       GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record)
       throws IOException {
-    List<Event> events = new ArrayList<>();
+    List<WebhookEvent> events = new ArrayList<>();
     try (ReviewSnapshot snapshot = new ReviewSnapshot(handle)) {
       RenderContext context = renderers.createContext(json, project, snapshot);
       for (ReviewChange change : Lists.transform(record.getChangesList(), Change::getReview)) {
@@ -68,12 +68,12 @@ public final class ReviewWebhookEvents {
     return events;
   }
 
-  private static List<Event> describeUpdate(RenderContext context, ReviewUpdate update)
+  private static List<WebhookEvent> describeUpdate(RenderContext context, ReviewUpdate update)
       throws IOException {
     return describeEvents(context, update.getReview(), update.getEventsList());
   }
 
-  private static List<Event> describeEvents(
+  private static List<WebhookEvent> describeEvents(
       RenderContext context, Review review, List<ReviewEvent> events) throws IOException {
     List<ObjectNode> payloads =
         events.stream().flatMap(event -> describeAction(context, review, event).stream()).toList();
@@ -83,7 +83,7 @@ public final class ReviewWebhookEvents {
     ObjectNode pull = new PullJson(context).renderDetail(review);
     return payloads.stream()
         .map(payload ->
-            new Event(
+            new WebhookEvent(
                 "pull_request",
                 payload.put("number", review.getNumber()).set("pull_request", pull)))
         .toList();
@@ -131,7 +131,8 @@ public final class ReviewWebhookEvents {
     return Optional.ofNullable(payload);
   }
 
-  private static Event describeComment(RenderContext context, Comment comment) throws IOException {
+  private static WebhookEvent describeComment(RenderContext context, Comment comment)
+      throws IOException {
     Review review = context.reviews().getReview(comment.getReviewNumber());
     ObjectNode rendered = new CommentJson(context).renderComment(comment);
     if (comment.getKind() == Comment.Kind.SUMMARY) {
@@ -139,7 +140,7 @@ public final class ReviewWebhookEvents {
       rendered.put("state", rendered.path("state").asText().toLowerCase(Locale.ROOT));
       ObjectNode payload =
           createAction(comment.hasEdited() ? "edited" : "submitted").set("review", rendered);
-      return new Event(
+      return new WebhookEvent(
           "pull_request_review",
           payload.set("pull_request", new PullJson(context).renderSummary(review)));
     }
@@ -147,16 +148,16 @@ public final class ReviewWebhookEvents {
     ObjectNode payload =
         createAction(comment.hasEdited() ? changeAction : "created").set("comment", rendered);
     if (comment.getKind() == Comment.Kind.INLINE) {
-      return new Event(
+      return new WebhookEvent(
           "pull_request_review_comment",
           payload.set("pull_request", new PullJson(context).renderSummary(review)));
     }
     ReviewActivity activity = context.reviews().getActivity(review.getNumber());
-    return new Event(
+    return new WebhookEvent(
         "issue_comment", payload.set("issue", context.links().renderIssue(review, activity)));
   }
 
-  private static Event describeStatus(RenderContext context, CommitStatus status)
+  private static WebhookEvent describeStatus(RenderContext context, CommitStatus status)
       throws IOException {
     ReviewLinks links = context.links();
     ObjectNode payload =
@@ -174,7 +175,7 @@ public final class ReviewWebhookEvents {
                 .renderCommit(CommitInfo.from(walk.parseCommit(commitId))));
       }
     }
-    return new Event("status", payload);
+    return new WebhookEvent("status", payload);
   }
 
   private static ObjectNode createReviewerAction(
