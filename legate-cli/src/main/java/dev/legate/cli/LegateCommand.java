@@ -2,6 +2,9 @@ package dev.legate.cli;
 
 import dev.legate.cli.catalog.ProjectCommand;
 import dev.legate.cli.catalog.UserCommand;
+import dev.legate.cli.cluster.BackupCommand;
+import dev.legate.cli.cluster.CertificateCommand;
+import dev.legate.cli.cluster.NodeCommand;
 import dev.legate.cli.local.LocalCommand;
 import dev.legate.cli.review.ReviewCommand;
 import java.io.IOException;
@@ -24,6 +27,9 @@ import picocli.CommandLine.ScopeType;
       ReviewCommand.class,
       UserCommand.class,
       ServerCommand.class,
+      NodeCommand.class,
+      BackupCommand.class,
+      CertificateCommand.class,
       LocalCommand.class,
       HelpCommand.class,
     })

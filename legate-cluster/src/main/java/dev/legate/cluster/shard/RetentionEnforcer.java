@@ -67,7 +67,7 @@ public final class RetentionEnforcer {
 
   /** Prunes projects that have lost records, because only that can unpin objects. */
   public void pruneObjects() throws IOException {
-    for (long projectId : pruneCandidates) {
+    for (long projectId : List.copyOf(pruneCandidates)) {
       if (recentlyPruned.asMap().putIfAbsent(projectId, true) == null) {
         pruneCandidates.remove(projectId);
         pruneProject(projectId);

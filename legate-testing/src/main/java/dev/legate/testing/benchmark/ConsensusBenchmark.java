@@ -1,0 +1,176 @@
+package dev.legate.testing.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.ClusterConfig;
+import dev.legate.cluster.ClusterNode;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteBootstrap;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.tls.CertificateAuthority;
+import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.federation.site.Deadline;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.StorageConfig;
+import dev.legate.storage.io.Disk;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures commits and linearizable reads alone, without Git or HTTP. Three nodes run in this JVM
+ * with real sockets, TLS and fsync, so the process's CPU time is that of the whole site.
+ *
+ * <p>Arguments: the first of six free ports, and the number of shards (default 6).
+ */
+public final class ConsensusBenchmark {
+  private static final String SITE = "benchmark";
+  private static final int PROJECT_COUNT = 48;
+  private static final int VALUE_BYTES = 4096;
+  private static final Duration PHASE_DURATION = Duration.ofSeconds(5);
+
+  private final List<ClusterNode> nodes;
+
+  private ConsensusBenchmark(List<ClusterNode> nodes) {
+    this.nodes = nodes;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    checkArgument(arguments.length > 0, "Arguments: FIRST_PORT [SHARD_COUNT]");
+    int firstPort = Integer.parseInt(arguments[0]);
+    int shardCount = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 6;
+    try (Closer closer = Closer.create()) {
+      ConsensusBenchmark benchmark =
+          new ConsensusBenchmark(startSite(firstPort, shardCount, closer));
+      System.out.println("operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)");
+      for (int round = 0; round < 3; round++) {
+        benchmark.measure("warm-up", 16, ConsensusBenchmark::writeAndVerify);
+      }
+      for (int clientCount : List.of(1, 8, 64, 512)) {
+        benchmark.measure(
+            "write", clientCount, (node, projectId) -> writeValue(node, projectId, "value"));
+      }
+      for (int clientCount : List.of(1, 64)) {
+        benchmark.measure("read", clientCount, (node, projectId) -> node.read(projectId).close());
+      }
+    }
+  }
+
+  private static List<ClusterNode> startSite(int firstPort, int shardCount, Closer closer)
+      throws IOException {
+    Path directory = Files.createTempDirectory("consensus-benchmark");
+    closer.register(() -> Disk.deleteRecursively(directory));
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    List<NodeAddress> addresses =
+        IntStream.range(0, 3)
+            .mapToObj(index ->
+                new NodeAddress(
+                    "node-" + index, "127.0.0.1", firstPort + 2 * index, firstPort + 2 * index + 1))
+            .toList();
+    List<ClusterNode> nodes = new ArrayList<>();
+    for (NodeAddress address : addresses) {
+      Path dataDirectory = directory.resolve(address.name());
+      TlsFiles tls = authority.issue(SITE, address.name(), dataDirectory);
+      NodeSettings settings =
+          new NodeSettings(SITE, address, address.host(), dataDirectory, tls, addresses);
+      SiteBootstrap.prepare(dataDirectory, SITE, addresses, shardCount);
+      MeterRegistry meters = new SimpleMeterRegistry();
+      NodeStore store = NodeStore.open(settings.storeDirectory(), StorageConfig.defaults(), meters);
+      closer.register(store::close);
+      ClusterNode node = ClusterNode.open(settings, ClusterConfig.defaults(), store, meters);
+      closer.register(node::close);
+      node.start();
+      nodes.add(node);
+    }
+    while (!nodes.stream().allMatch(ClusterNode::isReady)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
+    LongStream.rangeClosed(1, PROJECT_COUNT).forEach(nodes.getFirst()::locate);
+    return nodes;
+  }
+
+  private void measure(String name, int clientCount, ObjLongConsumer<SiteCluster> operation) {
+    Histogram micros = new ConcurrentHistogram(3);
+    Deadline end = Deadline.after(PHASE_DURATION);
+    Duration cpuBefore = getProcessCpuTime();
+    Runnable client =
+        () -> {
+          ThreadLocalRandom random = ThreadLocalRandom.current();
+          while (!end.isExpired()) {
+            // The square of a uniform number makes a few projects far busier than the rest.
+            long projectId = 1 + (long) (Math.pow(random.nextDouble(), 2) * PROJECT_COUNT);
+            long startNanos = System.nanoTime();
+            operation.accept(nodes.get(random.nextInt(nodes.size())), projectId);
+            micros.recordValue((System.nanoTime() - startNanos) / 1000);
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(client, Thread::startVirtualThread))
+        .limit(clientCount)
+        .toList()
+        .forEach(CompletableFuture::join);
+    System.out.printf(
+        "%-9s %7d %11d %9d %9d %11d %9d%n",
+        name,
+        clientCount,
+        micros.getTotalCount() / PHASE_DURATION.toSeconds(),
+        micros.getValueAtPercentile(50),
+        micros.getValueAtPercentile(99),
+        micros.getValueAtPercentile(99.9),
+        getProcessCpuTime().minus(cpuBefore).toNanos() / 1000 / micros.getTotalCount());
+  }
+
+  @CanIgnoreReturnValue
+  private static ByteString writeValue(SiteCluster node, long projectId, String key) {
+    byte[] content = new byte[VALUE_BYTES];
+    ThreadLocalRandom.current().nextBytes(content);
+    LocalMutation mutation =
+        LocalMutation.newBuilder().setKey(key).setValue(ByteString.copyFrom(content)).build();
+    RefusedException.requireAccepted(
+        node.submit(
+            Command.newBuilder()
+                .setProjectId(projectId)
+                .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
+                .build()));
+    return mutation.getValue();
+  }
+
+  private static void writeAndVerify(SiteCluster node, long projectId) {
+    String key = "client-" + Thread.currentThread().threadId();
+    ByteString expected = writeValue(node, projectId, key);
+    try (ProjectHandle project = node.read(projectId)) {
+      checkState(
+          project.view().local().find(key).equals(Optional.of(expected)),
+          "Stale read: projectId=%s",
+          projectId);
+    }
+  }
+
+  private static Duration getProcessCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+}

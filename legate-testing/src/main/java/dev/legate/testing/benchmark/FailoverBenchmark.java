@@ -1,0 +1,116 @@
+package dev.legate.testing.benchmark;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cli.local.ManagedProcess;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.testing.cluster.ContinuousPushes;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Measures how long pushes on two nodes stall while the third is killed, paused or stopped, and how
+ * long that node takes to be ready again. Any failed push ends the run.
+ *
+ * <p>Arguments: rounds for each fault (default 6), and the election timeout (default: the
+ * server's).
+ */
+public final class FailoverBenchmark {
+  private static final int PROJECT_COUNT = 6;
+
+  private FailoverBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    int roundCount = arguments.length > 0 ? Integer.parseInt(arguments[0]) : 6;
+    TestCluster.Builder builder =
+        TestCluster.builder().productionJvm().roundTripTime(Duration.ofMillis(190));
+    if (arguments.length > 1) {
+      builder.config("cluster.electionTimeout", arguments[1]);
+    }
+    try (TestCluster cluster = builder.start()) {
+      TestUser user = cluster.createUser("asha");
+      List<TestProject> projects =
+          Stream.generate(() -> cluster.createProject(user)).limit(PROJECT_COUNT).toList();
+      Map<String, Consumer<ManagedProcess>> faults =
+          ImmutableMap.of(
+              "kill",
+              ManagedProcess::kill,
+              "pause",
+              ManagedProcess::pause,
+              "stop",
+              ManagedProcess::stop);
+      System.out.println(
+          "fault  pushes/s  slowest push (ms): before  during  rejoining  ready after (ms)");
+      for (Map.Entry<String, Consumer<ManagedProcess>> fault : faults.entrySet()) {
+        for (int round = 0; round < roundCount; round++) {
+          System.out.printf("%-5s", fault.getKey());
+          runRound(cluster, cluster.replica().node(round % 3), fault.getValue(), user, projects);
+        }
+      }
+    }
+  }
+
+  private static void runRound(
+      TestCluster cluster,
+      TestNode victim,
+      Consumer<ManagedProcess> fault,
+      TestUser user,
+      List<TestProject> projects)
+      throws IOException {
+    List<TestNode> survivors =
+        cluster.replica().nodes().stream().filter(node -> !node.equals(victim)).toList();
+    Stopwatch round = Stopwatch.createStarted();
+    try (ContinuousPushes pushes = new ContinuousPushes(survivors, user, projects)) {
+      do {
+        continueFor(pushes, Duration.ofSeconds(1));
+      } while (!leadsProjectShard(cluster, victim));
+      pushes.takeSlowestDuration();
+      continueFor(pushes, Duration.ofSeconds(1));
+      Duration before = pushes.takeSlowestDuration();
+
+      fault.accept(cluster.process(victim));
+      continueFor(pushes, Duration.ofSeconds(4));
+      Duration during = pushes.takeSlowestDuration();
+
+      Stopwatch restart = Stopwatch.createStarted();
+      if (cluster.process(victim).isPaused()) {
+        cluster.process(victim).resume();
+      }
+      cluster.startNode(victim);
+      cluster.awaitReady(victim);
+      restart.stop();
+      continueFor(pushes, Duration.ofSeconds(1));
+      System.out.printf(
+          "%10d %26d %7d %10d %17d%n",
+          pushes.getPushCount() * 1000 / round.elapsed().toMillis(),
+          before.toMillis(),
+          during.toMillis(),
+          pushes.takeSlowestDuration().toMillis(),
+          restart.elapsed().toMillis());
+      pushes.stopAndVerify(cluster.replica().nodes());
+    }
+  }
+
+  private static void continueFor(ContinuousPushes pushes, Duration duration) {
+    Uninterruptibles.sleepUninterruptibly(duration);
+    pushes.awaitProgress();
+  }
+
+  private static boolean leadsProjectShard(TestCluster cluster, TestNode node) {
+    return node.api(cluster.admin())
+        .get("/api/legate/v1/nodes")
+        .valueStream()
+        .filter(description -> description.path("name").asText().equals(node.name()))
+        .flatMap(description -> description.path("led_shards").valueStream())
+        .anyMatch(shardId -> shardId.asInt() != SiteCluster.METADATA_SHARD_ID);
+  }
+}
