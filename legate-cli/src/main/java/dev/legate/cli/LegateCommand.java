@@ -7,6 +7,8 @@ import dev.legate.cli.cluster.CertificateCommand;
 import dev.legate.cli.cluster.NodeCommand;
 import dev.legate.cli.local.LocalCommand;
 import dev.legate.cli.review.ReviewCommand;
+import dev.legate.cli.site.LeaseCommand;
+import dev.legate.cli.site.SiteCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -26,6 +28,8 @@ import picocli.CommandLine.ScopeType;
       ProjectCommand.class,
       ReviewCommand.class,
       UserCommand.class,
+      LeaseCommand.class,
+      SiteCommand.class,
       ServerCommand.class,
       NodeCommand.class,
       BackupCommand.class,

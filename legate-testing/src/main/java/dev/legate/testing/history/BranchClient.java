@@ -98,8 +98,8 @@ final class BranchClient {
         () -> {
           session
               .api(workspace.cluster().admin())
-              .put(
-                  session.project().legateApiPath("/leases"),
+              .post(
+                  session.project().legateApiPath("/leases/grant"),
                   Map.of("scope", move.scope(), "site", move.site()));
           return move;
         });
