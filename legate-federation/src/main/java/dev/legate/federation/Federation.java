@@ -1,6 +1,7 @@
 package dev.legate.federation;
 
 import com.google.protobuf.Message;
+import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import java.util.List;
@@ -35,6 +36,9 @@ public interface Federation {
 
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus status();
+
+  /** Returns the smallest reserves among the projects on this node that had reviews recently. */
+  List<NumberReserve> listLowestReserves(int limit);
 
   /**
    * Runs {@code command} at the site that owns what it writes.

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
+import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.federation.admin.DigestExchange;
@@ -122,6 +123,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public SiteStatus status() {
     return monitor.getStatus();
+  }
+
+  @Override
+  public List<NumberReserve> listLowestReserves(int limit) {
+    return activity.listLowestReserves(limit);
   }
 
   @Override

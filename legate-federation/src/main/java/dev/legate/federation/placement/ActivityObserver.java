@@ -2,11 +2,14 @@ package dev.legate.federation.placement;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.cache.CacheBuilder;
 import dev.legate.cluster.RecordListener;
 import dev.legate.core.ProjectView;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.ActivityAnalysis;
 import dev.legate.core.policy.NumberReservations;
+import dev.legate.core.policy.NumberReserve;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ReserveNumbers;
@@ -18,7 +21,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
@@ -34,6 +40,8 @@ public final class ActivityObserver implements RecordListener {
   /** A scope that cannot move now is planned again when its next branch is created. */
   private static final int MAX_CONCURRENT_MOVES = 512;
 
+  private static final int RECENT_PROJECT_COUNT = 1000;
+
   private record ChangedProject(int shardId, long position) {}
 
   private final LocalSite site;
@@ -45,6 +53,13 @@ public final class ActivityObserver implements RecordListener {
 
   /** Followers keep this too, so that a new leader continues without a scan. */
   private final ConcurrentMap<Long, ChangedProject> changedProjects = new ConcurrentHashMap<>();
+
+  private final Set<Long> projectsWithRecentReviews =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .maximumSize(RECENT_PROJECT_COUNT)
+              .<Long, Boolean>build()
+              .asMap());
 
   public ActivityObserver(LocalSite site, CommandRouter router, MeterRegistry meters) {
     this.site = site;
@@ -59,6 +74,19 @@ public final class ActivityObserver implements RecordListener {
         .repeat("analyze project activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
   }
 
+  /** See {@link dev.legate.federation.Federation#listLowestReserves}. */
+  public List<NumberReserve> listLowestReserves(int limit) {
+    return projectsWithRecentReviews.stream()
+        .filter(site.cluster()::isLocal)
+        .flatMap(projectId -> site.readStale(projectId, NumberReserve::listAll).stream())
+        .sorted(
+            Comparator.comparingDouble(
+                    (NumberReserve reserve) -> reserve.estimateHours().orElse(Double.MAX_VALUE))
+                .thenComparingInt(NumberReserve::reservedCount))
+        .limit(limit)
+        .toList();
+  }
+
   @Override
   public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
     for (LoggedRecord logged : records) {
@@ -68,10 +96,15 @@ public final class ActivityObserver implements RecordListener {
       if (site.topology().isPrimary()) {
         changedProjects.put(projectId, new ChangedProject(shardId, logged.position()));
       }
-      if (site.cluster().isLeader(shardId) && logged.record().getOrigin().equals(site.name())) {
-        logged.record().getChangesList().stream()
-            .filter(change -> ReviewNumbers.isOverflow(change.getNumbers().getConsumed()))
-            .forEach(_ -> overflowCounter.increment());
+      for (Change change : logged.record().getChangesList()) {
+        if (change.getNumbers().hasConsumed()) {
+          projectsWithRecentReviews.add(projectId);
+        }
+        if (ReviewNumbers.isOverflow(change.getNumbers().getConsumed())
+            && logged.record().getOrigin().equals(site.name())
+            && site.cluster().isLeader(shardId)) {
+          overflowCounter.increment();
+        }
       }
     }
   }

@@ -11,7 +11,7 @@ import dev.legate.server.http.Json;
 import java.time.Instant;
 
 /** Describes which site owns a name, and why. */
-final class LeaseJson {
+public final class LeaseJson {
   private LeaseJson() {}
 
   static ObjectNode describe(ProjectView view, String scope) {
@@ -24,10 +24,12 @@ final class LeaseJson {
         .put("epoch", row.getEpoch())
         .put("since", hasRow ? Instant.ofEpochMilli(row.getSinceMillis()).toString() : null)
         .put("pinnedTo", view.leases().findPin(scope).map(LeasePin::getSite).orElse(null))
-        .put("reason", explainOwner(view, scope, row));
+        .put("reason", explainOwner(view, scope));
   }
 
-  private static String explainOwner(ProjectView view, String scope, Lease row) {
+  /** Returns the reason for the owner of {@code scope}, as a lowercase clause. */
+  public static String explainOwner(ProjectView view, String scope) {
+    Lease row = view.leases().findLongestMatch(scope);
     if (Scopes.isReview(scope)) {
       return row.getScope().isEmpty()
           ? "no such scope; a review with a source branch follows that branch's lease"

@@ -11,16 +11,11 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.policy.ActivityAnalysis;
+import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.proto.ProjectActivity;
-import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
-import dev.legate.core.proto.ReviewRate;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
@@ -31,7 +26,6 @@ import dev.legate.server.http.PageRequest;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.time.Instant;
-import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** How far one project's writes have travelled, and the review numbers that each site holds. */
@@ -128,28 +122,20 @@ final class ReplicationRoutes {
 
   private void listNumberReserves(RequestContext request) {
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
-      ProjectState state = project.view().state();
-      ProjectActivity activity = ActivityAnalysis.readActivity(project.view());
       request.respond(
-          state.getSitesList().stream()
-              .filter(site -> !site.getRetired() && !site.getName().equals(state.getPrimary()))
-              .map(site -> describeReserve(site, activity))
+          NumberReserve.listAll(project.view()).stream()
+              .map(ReplicationRoutes::describeReserve)
               .toList());
     }
   }
 
-  /** Only the primary estimates rates, so the last two fields are null at a replica. */
-  private static ObjectNode describeReserve(SiteState site, ProjectActivity activity) {
-    int reservedCount = ReviewNumbers.countReserved(site);
-    Optional<Double> peakPerHour =
-        Optional.ofNullable(activity.getReviewRatesBySiteMap().get(site.getName()))
-            .map(ReviewRate::getPeakPerHour);
+  private static ObjectNode describeReserve(NumberReserve reserve) {
     return Json.object()
-        .put("site", site.getName())
-        .put("reserved", reservedCount)
-        .put("overflow", ReviewNumbers.countNumbers(site.getOverflowNumbers()))
-        .put("peakReviewsPerHour", peakPerHour.orElse(null))
-        .put("reserveHours", peakPerHour.map(peak -> reservedCount / peak).orElse(null));
+        .put("site", reserve.site())
+        .put("reserved", reserve.reservedCount())
+        .put("overflow", reserve.overflowCount())
+        .put("peakReviewsPerHour", reserve.peakReviewsPerHour().orElse(null))
+        .put("reserveHours", reserve.estimateHours().orElse(null));
   }
 
   private void reserveNumbers(RequestContext request) {
