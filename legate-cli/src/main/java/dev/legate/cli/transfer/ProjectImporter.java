@@ -26,11 +26,11 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     String targetUrl = git.formatRemoteUrl(project);
     ImportPlan plan =
         ImportPlan.create(RemoteRefs.list(git, source.location()), options.keepHostRefs());
-    createProjectIfMissing(project, plan.defaultBranch());
+    boolean created = createProjectIfMissing(project, plan.defaultBranch());
     RemoteRefs target = RemoteRefs.list(git, targetUrl);
     if (plan.listPendingNames(target).isEmpty()) {
       skipReviewNumbers(project, plan);
-      return new Result(plan, false);
+      return new Result(plan, created);
     }
 
     progress.accept("fetching");
@@ -75,16 +75,17 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     mirror.push(pending.stream().map(name -> plan.idsByName().get(name) + ":" + name).toList());
   }
 
-  private void createProjectIfMissing(ProjectName project, String defaultBranch) {
+  private boolean createProjectIfMissing(ProjectName project, String defaultBranch) {
     RestResponse response = api.send("GET", project.toApiPath(), null);
     if (response.status() == 404) {
       api.post(
           "/api/legate/v1/repos",
           Map.of(
               "owner", project.owner(), "name", project.name(), "default_branch", defaultBranch));
-    } else {
-      response.requireSuccess();
+      return true;
     }
+    response.requireSuccess();
+    return false;
   }
 
   private void skipReviewNumbers(ProjectName project, ImportPlan plan) {

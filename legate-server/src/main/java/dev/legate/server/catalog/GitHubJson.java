@@ -70,7 +70,7 @@ public final class GitHubJson {
   }
 
   public static GitHubJson from(RequestContext request) {
-    return forBaseUrl(request.baseUrl());
+    return new GitHubJson(request.baseUrl(), request.sshBaseUrl());
   }
 
   public static GitHubJson forBaseUrl(String baseUrl) {

@@ -64,6 +64,14 @@ public record NodeConfig(
         + HostAndPort.fromParts(toNodeSettings().self().host(), http.port());
   }
 
+  /** Returns the prefix of SSH remotes for a client that reached the site as {@code httpHost}. */
+  public String formatSshBaseUrl(String httpHost) {
+    if (ssh != null && ssh.publicUrl() != null) {
+      return ssh.publicUrl().toString();
+    }
+    return "ssh://git@" + httpHost + (ssh == null ? "" : ":" + ssh.port());
+  }
+
   public NodeSettings toNodeSettings() {
     NodeAddress self =
         nodes.stream().filter(address -> address.name().equals(node)).findFirst().orElseThrow();

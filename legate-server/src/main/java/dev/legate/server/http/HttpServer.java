@@ -8,6 +8,7 @@ import io.javalin.http.HandlerType;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -41,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
 
   public HttpServer(
       HttpConfig config,
+      UnaryOperator<String> sshUrlFormatter,
       Routes routes,
       AccessControl accessControl,
       SiteCluster cluster,
@@ -61,6 +63,7 @@ public final class HttpServer implements AutoCloseable {
     javalin =
         Javalin.create(javalinConfig -> {
           configureServer(javalinConfig);
+          javalinConfig.appData(RequestContext.SSH_URL_FORMATTER, sshUrlFormatter);
           registerRoutes(javalinConfig, routes, dispatcher);
         });
   }

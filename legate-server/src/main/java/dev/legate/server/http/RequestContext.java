@@ -14,18 +14,24 @@ import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
+import io.javalin.config.Key;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, with the identity and the project that its access rule established. */
 public final class RequestContext {
+  /** Maps the host name of a request to the prefix of SSH remotes. */
+  static final Key<UnaryOperator<String>> SSH_URL_FORMATTER = new Key<>("ssh-url-formatter");
+
   private final Context http;
   private final RequestOrigin origin;
   private @Nullable Principal principal;
@@ -59,6 +65,11 @@ public final class RequestContext {
   /** Returns the URL of this site for use in links, without a trailing slash. */
   public String baseUrl() {
     return origin.baseUrl();
+  }
+
+  /** Returns the prefix of this site's SSH remotes, such as {@code ssh://git@host:2222}. */
+  public String sshBaseUrl() {
+    return http.appData(SSH_URL_FORMATTER).apply(URI.create(baseUrl()).getHost());
   }
 
   public String clientAddress() {

@@ -11,8 +11,11 @@ import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
+import dev.legate.server.lfs.LfsModule;
 import dev.legate.server.repository.RepositoryRoutes;
 import dev.legate.server.site.SiteModule;
+import dev.legate.server.ssh.SshModule;
+import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,6 +110,22 @@ public final class LegateNode implements AutoCloseable {
 
     new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
     git.registerRoutes(routes);
+    LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
+    lfs.registerRoutes(routes);
+    new TransferRoutes(federation).register(routes);
+    Optional<SshModule> ssh =
+        Optional.ofNullable(config.ssh())
+            .map(settings ->
+                closeOnStop(
+                    new SshModule(
+                        settings,
+                        config.formatBaseUrl(),
+                        cluster,
+                        catalog,
+                        git,
+                        lfs.tickets(),
+                        meters)));
+    ssh.ifPresent(module -> module.registerRoutes(routes));
     catalog.registerRoutes(routes);
     RepositoryRoutes.register(routes, cluster, federation, catalog.protection(), diffs);
     webhooks.registerRoutes(routes);
@@ -118,11 +138,16 @@ public final class LegateNode implements AutoCloseable {
     AccessControl accessControl =
         new AccessControl(catalog.authenticator(), catalog.authorizer(), catalog.sessions());
     HttpServer http =
-        closeOnStop(new HttpServer(config.http(), routes, accessControl, cluster, meters));
+        closeOnStop(
+            new HttpServer(
+                config.http(), config::formatSshBaseUrl, routes, accessControl, cluster, meters));
     cluster.start();
     federation.start();
     catalog.start();
     reviews.start();
+    if (ssh.isPresent()) {
+      ssh.get().start();
+    }
     http.start();
     resources.push(() -> drain(cluster, http));
   }

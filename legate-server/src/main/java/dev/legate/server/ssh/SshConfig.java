@@ -34,9 +34,4 @@ public record SshConfig(
     return new SshConfig(
         "127.0.0.1", 2222, null, Duration.ofMinutes(5), 2048, Duration.ofSeconds(30));
   }
-
-  /** Returns the prefix of SSH remotes for a client that reached the site as {@code httpHost}. */
-  public String formatBaseUrl(String httpHost) {
-    return publicUrl != null ? publicUrl.toString() : "ssh://git@%s:%d".formatted(httpHost, port);
-  }
 }

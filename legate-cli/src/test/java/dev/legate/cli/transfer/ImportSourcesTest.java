@@ -1,0 +1,56 @@
+package dev.legate.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportSourcesTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://example.com/acme/app.git, , acme/app",
+    "git@example.com:acme/tools/app.git/, , acme/tools-app",
+    "ssh://example.com:29418/platform/app, acme, acme/app"
+  })
+  void derivesProjectName(String url, String owner, String expected) throws IOException {
+    var sources = new ImportSources(owner);
+    sources.add(url);
+
+    assertThat(sources.toList())
+        .extracting(ImportSources.Source::formatProject)
+        .containsExactly(expected);
+  }
+
+  @Test
+  void readsListAsWindowsSavesIt() throws IOException {
+    var sources = new ImportSources(null);
+    sources.addList(
+        Files.writeString(
+            directory.resolve("list"),
+            "\uFEFFhttps://example.com/a/b\r\n\r\n# Later\r\n https://example.com/c\tacme/c \r\n"));
+
+    assertThat(sources.toList())
+        .extracting(ImportSources.Source::formatProject)
+        .containsExactly("a/b", "acme/c");
+  }
+
+  @Test
+  void refusesCollidingNamesWithoutShowingCredentials() throws IOException {
+    Path list =
+        Files.writeString(
+            directory.resolve("list"),
+            "https://ada:secret@example.com/a/b/c\nhttps://example.com/a/B-c\n");
+
+    assertThatThrownBy(() -> new ImportSources(null).addList(list))
+        .hasMessageContainingAll("list:2", "would both become")
+        .hasMessageNotContaining("secret");
+  }
+}

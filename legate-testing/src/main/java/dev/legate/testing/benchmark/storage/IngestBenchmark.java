@@ -1,0 +1,212 @@
+package dev.legate.testing.benchmark.storage;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.math.Quantiles;
+import com.google.protobuf.ByteString;
+import dev.legate.core.Outcome;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.InlineObject;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.Quarantine;
+import dev.legate.storage.ShardStore;
+import dev.legate.storage.StorageConfig;
+import dev.legate.storage.io.Disk;
+import dev.legate.testing.client.StockGit;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.RepositoryBuilder;
+import org.eclipse.jgit.util.sha1.SHA1;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Replays a repository's last commits as thin pushes into one store, in process, and compares the
+ * time with the unavoidable work: inflating the pack and hashing its objects.
+ */
+@CommandLine.Command(
+    name = "scripts/run-tool benchmark.storage.IngestBenchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class IngestBenchmark implements Callable<Integer> {
+  private static final String SITE = "frankfurt";
+  private static final String BRANCH = "refs/heads/topic";
+
+  /** One push. {@code contents} holds its objects, inflated and with deltas applied. */
+  private record Step(ObjectId tip, ByteString pack, List<byte[]> contents) {}
+
+  @Parameters(paramLabel = "REPOSITORY", description = "A bare repository.")
+  private Path repository = Path.of("");
+
+  @Option(names = "--pushes")
+  private int pushCount = 1000;
+
+  @Option(names = "--rounds", description = "Each round uses a new project.")
+  private int roundCount = 6;
+
+  private final ShardStateMachine stateMachine = new ShardStateMachine(SITE, 1);
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new IngestBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, DataFormatException {
+    Path directory = Files.createTempDirectory("legate-ingest-");
+    try (NodeStore store =
+        NodeStore.open(
+            directory.resolve("store"), StorageConfig.defaults(), new SimpleMeterRegistry())) {
+      List<Step> steps = createSteps(directory.resolve("revisions"));
+      System.out.println("Microseconds per push, p50/p99");
+      for (int round = 1; round <= roundCount; round++) {
+        System.out.println(runRound(store.openShard(1), round, steps));
+      }
+    } finally {
+      Disk.deleteRecursively(directory);
+    }
+    return 0;
+  }
+
+  private String runRound(ShardStore shard, long projectId, List<Step> steps)
+      throws IOException, DataFormatException {
+    commit(
+        shard,
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setJoinSites(JoinSites.newBuilder().addSites(SITE))
+            .build());
+    ListMultimap<String, Long> micros = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    String oldId = "";
+    try (var inflater = new Inflater()) {
+      for (Step step : steps) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Consumer<String> recordPhase =
+            phase -> {
+              micros.put(phase, stopwatch.elapsed(TimeUnit.MICROSECONDS));
+              stopwatch.reset().start();
+            };
+        ObjectPayload payload;
+        try (Quarantine quarantine =
+            shard.objects(projectId).ingest(step.pack().newInput(), List.of(step.tip()))) {
+          payload = quarantine.payload();
+        }
+        recordPhase.accept(oldId.isEmpty() ? "whole-history" : "ingest");
+        commit(
+            shard,
+            Command.newBuilder()
+                .setProjectId(projectId)
+                .setObjects(payload)
+                .setPush(
+                    Push.newBuilder()
+                        .addUpdates(
+                            RefUpdate.newBuilder()
+                                .setName(BRANCH)
+                                .setOldId(oldId)
+                                .setNewId(step.tip().name())))
+                .build());
+        recordPhase.accept("apply");
+        for (InlineObject object : payload.getObjectsList()) {
+          inflater.reset();
+          inflater.setInput(object.getDeflated().toByteArray());
+          inflater.inflate(new byte[(int) object.getInflatedSize()]);
+        }
+        recordPhase.accept("inflate");
+        step.contents().forEach(Constants.newMessageDigest()::digest);
+        recordPhase.accept("sha1");
+        SHA1 detecting = SHA1.newInstance();
+        step.contents().forEach(detecting::update);
+        recordPhase.accept("sha1-collision-detecting");
+        oldId = step.tip().name();
+      }
+    }
+    return micros.asMap().entrySet().stream()
+        .map(phase ->
+            "%s %.0f/%.0f"
+                .formatted(
+                    phase.getKey(),
+                    Quantiles.median().compute(phase.getValue()),
+                    Quantiles.percentiles().index(99).compute(phase.getValue())))
+        .collect(Collectors.joining("  "));
+  }
+
+  /** Returns one push of the older history, then one for each of the last commits. */
+  private List<Step> createSteps(Path revisionsFile) throws IOException {
+    StockGit git = StockGit.inDirectory(repository);
+    List<Step> steps = new ArrayList<>();
+    String previous = "";
+    try (Repository source = new RepositoryBuilder().setGitDir(repository.toFile()).build()) {
+      for (String commit :
+          git.run("rev-list", "--first-parent", "--reverse", "-" + (pushCount + 1), "HEAD")
+              .stdout()
+              .lines()
+              .toList()) {
+        List<byte[]> contents = new ArrayList<>();
+        if (!previous.isEmpty()) {
+          for (String id :
+              git.run("rev-list", "--objects", "--no-object-names", commit, "^" + previous)
+                  .stdout()
+                  .lines()
+                  .toList()) {
+            contents.add(source.open(ObjectId.fromString(id)).getBytes());
+          }
+        }
+        Files.writeString(
+            revisionsFile, commit + (previous.isEmpty() ? "\n" : "\n^" + previous + "\n"));
+        Process packer =
+            new ProcessBuilder(
+                    "git",
+                    "pack-objects",
+                    "-q",
+                    "--revs",
+                    "--thin",
+                    "--stdout",
+                    "--delta-base-offset",
+                    "--no-use-bitmap-index")
+                .directory(repository.toFile())
+                .redirectInput(revisionsFile.toFile())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        steps.add(
+            new Step(
+                ObjectId.fromString(commit),
+                ByteString.readFrom(packer.getInputStream()),
+                contents));
+        previous = commit;
+      }
+    }
+    return steps;
+  }
+
+  private void commit(ShardStore shard, Command command) {
+    var buffer = new WriteBuffer(shard.reader());
+    Outcome outcome = stateMachine.apply(buffer, command);
+    RefusedException.requireAccepted(outcome.result());
+    shard.commit(
+        buffer,
+        outcome.storesObjects() ? List.of(command) : List.of(),
+        1,
+        shard.getAppliedPosition().index() + 1);
+  }
+}

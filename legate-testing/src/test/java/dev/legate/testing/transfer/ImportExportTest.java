@@ -1,0 +1,130 @@
+package dev.legate.testing.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.hash.Hashing;
+import dev.legate.server.http.Json;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportExportTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestSite site = cluster.primary();
+  private final TestUser user = cluster.createUser("importer");
+
+  @TempDir Path directory;
+
+  @Test
+  void importsResumesAndExports() throws IOException {
+    StockGit source = createSource("team/app", "--initial-branch=trunk");
+    source.run("lfs", "install", "--local");
+    source.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    source.commitFile("logo.bin", "large content", "Add a logo");
+    var random = new Random(1);
+    for (int i = 0; i < 3; i++) {
+      byte[] content = new byte[700 << 10];
+      random.nextBytes(content);
+      source.commitFile("data", content, "Change the data");
+    }
+    source.run("tag", "--annotate", "--message=Release", "v1");
+    source.run("notes", "add", "--message=Tested");
+    source.run("update-ref", "refs/changes/21/4321/1", "HEAD");
+    var project = new TestProject(user.login(), "team-app");
+
+    ProcessResult first = runImport("--push-size=1").requireSuccess();
+
+    assertThat(first.stderr())
+        .contains("part 2 of 3", "3 refs verified", "left out 1 refs", "above 4321");
+    assertThat(runImport().stdout()).contains("0 imported, 1 unchanged");
+    String tip = source.commitFile("README", "new", "Continue on the old host");
+    assertThat(runImport("--keep-host-refs").stdout()).contains("1 imported");
+
+    cluster.awaitConvergence();
+    String reviewed = source.commitFile("README", "reviewed", "Continue on Legate");
+    source.run("push", cluster.replica().remoteUrl(user, project), "HEAD:refs/for/trunk");
+    int number = cluster.replica().api(user).get(project.apiPath("/pulls")).at("/0/number").asInt();
+    assertThat(number).isGreaterThan(4321);
+    cluster
+        .replica()
+        .api(user)
+        .post(project.apiPath("/issues/" + number + "/comments"), Map.of("body", "Grüße"));
+
+    Path export = directory.resolve("export");
+    cluster
+        .replica()
+        .runCli(user, "project", "export", project.fullName(), export.toString())
+        .requireSuccess();
+
+    StockGit exported = StockGit.inDirectory(export.resolve("repository.git"));
+    exported.run("fsck", "--strict");
+    assertThat(exported.listRemoteRefs("."))
+        .containsEntry("HEAD", tip)
+        .containsEntry("refs/pull/" + number + "/head", reviewed)
+        .containsKeys("refs/tags/v1", "refs/notes/commits", "refs/imported/changes/21/4321/1");
+    assertThat(exported.directory().resolve("lfs"))
+        .isDirectoryRecursivelyContaining(
+            "glob:**/" + Hashing.sha256().hashString("large content", UTF_8));
+    assertThat(exported.directory().resolve("config")).content().doesNotContain(user.token());
+    JsonNode review = Json.MAPPER.readTree(export.resolve("reviews.json").toFile()).get(0);
+    assertThat(review.at("/comments/0/body").asText()).isEqualTo("Grüße");
+    assertThat(review.path("revisions")).hasSize(1);
+  }
+
+  @Test
+  void reportsEachBadSourceAndImportsTheRest() throws IOException {
+    createSource("good").commitFile("README", "text", "Start");
+    createSource("empty.git", "--bare");
+    createSource("modern", "--object-format=sha256").commitFile("README", "text", "Start");
+    StockGit unsafe = createSource("unsafe");
+    unsafe.commitFile(
+        ".gitmodules", "[submodule \"a\"]\npath = a\nurl = --option\n", "Add a submodule");
+    TestProject existing = cluster.createProject(user);
+    StockGit unrelated =
+        StockGit.init(directory.resolve("unrelated"), site.remoteUrl(user, existing));
+    unrelated.commitFile("other", "text", "Start elsewhere");
+    unrelated.run("push", "origin", "main");
+    createSource(existing.name()).commitFile("README", "text", "Start");
+
+    ProcessResult result = runImport();
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stdout()).contains("2 imported, 0 unchanged, 3 failed");
+    assertThat(result.stderr())
+        .contains(
+            "SHA-256",
+            "invalid blob " + unsafe.resolveRevision("HEAD:.gitmodules"),
+            "the project exists");
+  }
+
+  private StockGit createSource(String path, String... options) {
+    StockGit git = StockGit.inDirectory(directory.resolve("sources", path));
+    git.run(ObjectArrays.concat("init", options));
+    return git;
+  }
+
+  private ProcessResult runImport(String... options) {
+    String[] arguments = {
+      "project",
+      "import",
+      "--owner",
+      user.login(),
+      "--work-dir",
+      directory.resolve("work").toString(),
+      directory.resolve("sources").toString()
+    };
+    return site.runCli(user, ObjectArrays.concat(arguments, options, String.class));
+  }
+}
