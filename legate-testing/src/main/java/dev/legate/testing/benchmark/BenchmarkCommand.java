@@ -1,0 +1,34 @@
+package dev.legate.testing.benchmark;
+
+import dev.legate.server.config.Units;
+import dev.legate.testing.benchmark.push.LatencyBenchmark;
+import dev.legate.testing.benchmark.push.ThroughputBenchmark;
+import java.time.Duration;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code scripts/benchmark}. */
+@Command(
+    name = "benchmark",
+    description = "Measures Legate on this machine. Needs Linux.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      LatencyBenchmark.class,
+      ThroughputBenchmark.class,
+    })
+public final class BenchmarkCommand {
+  private BenchmarkCommand() {}
+
+  public static void main(String[] arguments) {
+    Locale.setDefault(Locale.ROOT);
+    System.exit(
+        new CommandLine(new BenchmarkCommand())
+            .registerConverter(Duration.class, Units::parseDuration)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+}

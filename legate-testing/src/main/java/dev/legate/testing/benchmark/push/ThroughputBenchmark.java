@@ -1,0 +1,107 @@
+package dev.legate.testing.benchmark.push;
+
+import com.google.common.base.Stopwatch;
+import dev.legate.testing.benchmark.Latencies;
+import dev.legate.testing.benchmark.OpenLoop;
+import dev.legate.testing.benchmark.ProcessUsage;
+import dev.legate.testing.benchmark.server.GitServer;
+import dev.legate.testing.benchmark.server.ServerKind;
+import dev.legate.testing.benchmark.server.ServerOptions;
+import dev.legate.testing.benchmark.workload.Dataset;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Finds the load that each server sustains on the same processors. */
+@Command(
+    name = "throughput",
+    description =
+        "Offers open-loop small pushes at rising rates to each server in turn, until its p99 exceeds 100 ms.")
+public final class ThroughputBenchmark implements Callable<Integer> {
+  private static final double P99_LIMIT_MILLIS = 100;
+  private static final int MONOREPO_FILE_COUNT = 5000;
+
+  @Mixin private final ServerOptions options = new ServerOptions();
+
+  @Option(
+      names = "--servers",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}; repeat names to alternate runs.")
+  private List<ServerKind> kinds =
+      List.of(ServerKind.LEGATE, ServerKind.JGIT, ServerKind.HTTP_BACKEND, ServerKind.GITEA);
+
+  @Option(names = "--rates", split = ",", description = "Pushes a second.")
+  private List<Integer> rates =
+      List.of(5, 20, 50, 100, 200, 400, 700, 1000, 1500, 2000, 3000, 4000, 6000);
+
+  @Option(names = "--duration", defaultValue = "20s", description = "Time at each rate.")
+  private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--warm-up",
+      defaultValue = "60s",
+      description = "Untimed load before the first rate.")
+  private Duration warmUp = Duration.ZERO;
+
+  @Option(names = "--projects", description = "Projects, with Zipf-distributed traffic.")
+  private int projectCount = 200;
+
+  @Option(names = "--plot", description = "SVG file for the plot of latency against load.")
+  private @Nullable Path plotFile;
+
+  private final LoadPlot plot = new LoadPlot();
+
+  @Override
+  public Integer call() throws IOException {
+    options.confineClients();
+    for (ServerKind kind : kinds) {
+      try (GitServer server = kind.start(options)) {
+        Dataset dataset = server.createDataset("project", projectCount, MONOREPO_FILE_COUNT);
+        kind.warmUp(dataset, warmUp);
+        int sustainedRate = findSustainedRate(kind, server, dataset);
+        Stopwatch verification = Stopwatch.createStarted();
+        server.verify(dataset);
+        System.out.printf(
+            "%s sustained %d pushes/s; all refs verified within %s%n",
+            kind, sustainedRate, verification);
+      }
+    }
+    if (plotFile != null) {
+      Files.writeString(plotFile, plot.toSvg());
+    }
+    return 0;
+  }
+
+  private int findSustainedRate(ServerKind kind, GitServer server, Dataset dataset) {
+    int sustainedRate = 0;
+    int missCount = 0;
+    for (int rate : rates) {
+      ProcessUsage before = ProcessUsage.read(server.listProcesses());
+      Latencies latencies = OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
+      ProcessUsage after = ProcessUsage.read(server.listProcesses());
+      System.out.printf(
+          "%s %d/s: %s cpu=%.2f ms/push rss=%d MiB%n",
+          kind,
+          rate,
+          latencies,
+          after.computeCpuMillisPerOperation(before, latencies.getCount()),
+          after.residentBytes() >> 20);
+      plot.add(kind.toString(), rate, latencies.getMillis(99));
+      if (latencies.getMillis(99) <= P99_LIMIT_MILLIS) {
+        sustainedRate = Math.max(sustainedRate, rate);
+        missCount = 0;
+      } else if (++missCount == 2 || Double.isInfinite(latencies.getMillis(99))) {
+        // A single miss may come from a burst of maintenance and not from saturation.
+        break;
+      }
+    }
+    return sustainedRate;
+  }
+}

@@ -1,0 +1,2 @@
+/** Benchmarks of the push. */
+package dev.legate.testing.benchmark.push;

@@ -1,0 +1,105 @@
+package dev.legate.testing.benchmark.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.legate.testing.benchmark.CoreSet;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** Where and on which processors the servers of a benchmark run. */
+public final class ServerOptions {
+  @Option(names = "--dir", description = "Directory for the servers' data.")
+  private Path directory = Path.of(".legate", "benchmark");
+
+  @Option(
+      names = "--peer-dir",
+      description =
+          "Conda environment with git, gitea and postgresql; created with micromamba if absent.")
+  private Path peerDirectory = Path.of(".legate", "peers");
+
+  @Option(
+      names = "--cores",
+      description =
+          "Processors for a peer, and for all nodes of a Legate site together. The other site gets as many, and clients the rest.")
+  private int coreCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Sets a configuration key of Legate.")
+  private Map<String, String> configOverrides = new HashMap<>();
+
+  @Option(names = "--jvm-option", description = "Adds a JVM option to Legate's nodes.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  private final int machineCoreCount = Runtime.getRuntime().availableProcessors();
+
+  /** Moves this process, and so the clients and the emulated link, off the servers' processors. */
+  public void confineClients() {
+    checkArgument(
+        machineCoreCount > 2 * coreCount,
+        "--cores=%s needs more than twice as many processors, but there are %s",
+        coreCount,
+        machineCoreCount);
+    new CoreSet(2 * coreCount, machineCoreCount - 2 * coreCount).confine(ProcessHandle.current());
+  }
+
+  public Path createDirectory(String prefix) throws IOException {
+    return Files.createTempDirectory(
+        Files.createDirectories(directory).toAbsolutePath(), prefix + "-");
+  }
+
+  CoreSet getServerCores() {
+    return new CoreSet(0, coreCount);
+  }
+
+  CoreSet getPrimaryCores() {
+    return new CoreSet(coreCount, coreCount);
+  }
+
+  TestCluster.Builder configureCluster() {
+    TestCluster.Builder builder =
+        TestCluster.builder()
+            .productionJvm()
+            .parentDirectory(directory)
+            .jvmOptions("-XX:ActiveProcessorCount=" + coreCount)
+            .jvmOptions(jvmOptions.toArray(String[]::new));
+    configOverrides.forEach(builder::config);
+    return builder;
+  }
+
+  PeerProcesses createPeer(ServerKind kind) throws IOException {
+    return new PeerProcesses(createDirectory(kind.toString()), getServerCores());
+  }
+
+  /** Returns the directory with the peers' programs, which are installed on first use. */
+  Path requirePeerPrograms() {
+    Path prefix = peerDirectory.toAbsolutePath();
+    if (!Files.exists(prefix.resolve("bin/gitea"))) {
+      ProcessResult.run(
+              new ProcessBuilder(
+                  "micromamba",
+                  "create",
+                  "--yes",
+                  "--prefix",
+                  prefix.toString(),
+                  "--channel",
+                  "conda-forge",
+                  "git",
+                  "gitea",
+                  "postgresql"),
+              Duration.ofMinutes(15))
+          .requireSuccess();
+    }
+    return prefix.resolve("bin");
+  }
+}

@@ -1,0 +1,129 @@
+package dev.legate.testing.benchmark.workload;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** A generated project on one server, and the state that its acknowledged pushes imply. */
+public final class SyntheticProject {
+  private static final int MAX_REFS_PER_PUSH = 1000;
+
+  private final Remote remote;
+  private final List<Branch> branches;
+  private final Zipf branchPopularity;
+
+  private SyntheticProject(Remote remote, List<Branch> branches) {
+    this.remote = remote;
+    this.branches = branches;
+    branchPopularity = new Zipf(branches.size());
+  }
+
+  /** Creates the branches {@code SITE/topic-N} at {@code base}, which the server already has. */
+  public static SyntheticProject createBranches(
+      Remote remote, SourceCommit base, String site, int branchCount) throws IOException {
+    List<Branch> branches =
+        IntStream.range(0, branchCount)
+            .mapToObj(index -> new Branch("refs/heads/" + site + "/topic-" + index, base))
+            .toList();
+    for (List<Branch> group : Lists.partition(branches, MAX_REFS_PER_PUSH)) {
+      List<RefCommand> commands =
+          group.stream().map(branch -> RefCommand.create(branch.name, base.id())).toList();
+      remote
+          .createClient()
+          .push(commands, /* isAtomic= */ false, new PackBuilder().build(), List.of())
+          .requireAcknowledged();
+    }
+    return new SyntheticProject(remote, branches);
+  }
+
+  public Remote remote() {
+    return remote;
+  }
+
+  /** Pushes one new commit to a branch that no other push is using. */
+  public void pushCommit(int binaryBytes) throws IOException {
+    Branch branch = lockBranch();
+    try {
+      PackBuilder pack = new PackBuilder();
+      SourceCommit parent = branch.tip;
+      SourceCommit commit =
+          parent.createChild(pack, binaryBytes, "Change a file", ThreadLocalRandom.current());
+      RefCommand command = new RefCommand(branch.name, parent.id(), commit.id());
+      PushExchange.run(remote, command, pack.build());
+      branch.tip = commit;
+      branch.lastUpdate = command;
+    } catch (IOException e) {
+      branch.hasFailed = true;
+      throw e;
+    } finally {
+      branch.lock.unlock();
+    }
+  }
+
+  /** Lists the branches and fetches the latest commit of one, as a CI job does. */
+  public void fetchCommit() throws IOException {
+    Branch branch = branches.get(branchPopularity.drawIndex());
+    RefCommand update = branch.lastUpdate;
+    SmartHttpClient client = remote.createClient();
+    ObjectId advertisedId = client.listRefs("HEAD", "refs/heads/", "refs/tags/").get(branch.name);
+    checkState(advertisedId != null, "%s is not advertised", branch.name);
+    if (update != null) {
+      checkState(!advertisedId.equals(update.oldId()), "%s is stale", branch.name);
+      client
+          .fetch(List.of(update.newId()), List.of(update.oldId()))
+          .verify(id -> !id.equals(update.newId()));
+    }
+  }
+
+  /** Checks that {@code copy} has the last acknowledged commit of each branch without failures. */
+  public void verifyRefs(Remote copy) throws IOException {
+    Map<String, ObjectId> refs = copy.createClient().listRefsForPush();
+    for (Branch branch : branches) {
+      checkState(
+          branch.hasFailed || branch.tip.id().equals(refs.get(branch.name)),
+          "%s at %s is %s, expected %s",
+          branch.name,
+          copy.urls(),
+          refs.get(branch.name),
+          branch.tip.id());
+    }
+  }
+
+  private Branch lockBranch() {
+    int preferredIndex = branchPopularity.drawIndex();
+    for (int i = 0; i < branches.size(); i++) {
+      Branch branch = branches.get((preferredIndex + i) % branches.size());
+      if (branch.lock.tryLock()) {
+        return branch;
+      }
+    }
+    Branch branch = branches.get(preferredIndex);
+    branch.lock.lock();
+    return branch;
+  }
+
+  private static final class Branch {
+    final String name;
+    final Lock lock = new ReentrantLock();
+    volatile SourceCommit tip;
+    volatile @Nullable RefCommand lastUpdate;
+    volatile boolean hasFailed;
+
+    Branch(String name, SourceCommit tip) {
+      this.name = name;
+      this.tip = tip;
+    }
+  }
+}
