@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.legate.testing.cluster.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +43,7 @@ class ReviewThroughCutTest {
     fixture = ProjectFixture.create(directory);
     cluster = fixture.cluster();
     buildServer =
-        HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::reportBuild);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::reportBuild);
     buildServer.start();
     Map<String, String> config =
         Map.of(
