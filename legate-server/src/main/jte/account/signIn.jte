@@ -2,7 +2,7 @@
 @import dev.legate.server.web.page.Urls
 @param Page page
 @param boolean oidcEnabled
-@param String returnUrl
+!{String returnUrl = page.getParameter("return_to");}
 @template.layout.document(page = page, title = "Sign in", width = "narrow", content = @`
   <div>
     <p class="caption">${page.site()}</p>
@@ -18,6 +18,6 @@
   `)
   <div class="stack tight">
     <p class="muted">With an SSH key, get a one-time sign-in link from this site. That works while other sites are unreachable.</p>
-    @template.ui.copyField("ssh git@HOST login")
+    @template.ui.copyField("ssh " + page.sshUrl() + " login")
   </div>
 `)

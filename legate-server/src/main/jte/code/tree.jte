@@ -9,7 +9,6 @@
 @param Page page
 @param Location location
 @param List<TreeEntry> entries
-@param String cloneUrl
 @param Content readme = null
 !{CommitInfo commit = location.commit();}
 @template.layout.project(page = page, title = location.path().isEmpty() ? "Code" : location.path(), tab = "code", content = @`
@@ -21,7 +20,9 @@
       <summary class="button primary">Clone @template.ui.icon("chevron")</summary>
       <div class="menu-panel form stack tight">
         <p>Clone from ${page.site()}, with an <a href="/settings/tokens">access token</a> as the password:</p>
-        @template.ui.copyField("git clone " + cloneUrl)
+        @template.ui.copyField("git clone " + page.cloneUrl())
+        <p>Or with an <a href="/settings/keys">SSH key</a>:</p>
+        @template.ui.copyField("git clone " + page.sshUrl() + page.projectUrl() + ".git")
         <p>Push a branch and open its review:</p>
         @template.ui.copyField("git push -o review.create origin HEAD")
       </div>

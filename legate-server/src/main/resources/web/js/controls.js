@@ -1,6 +1,13 @@
 // Small controls: menus, copy buttons, list filters and display preferences.
 
-import { delegateEvent, findElements, observeElements, requireType } from "./dom.js";
+import {
+  delegateEvent,
+  fetchFragment,
+  findElements,
+  observeElements,
+  reportFailure,
+  requireType,
+} from "./dom.js";
 
 const PREFERENCE_MAX_AGE_SECONDS = 365 * 24 * 60 * 60;
 const COPY_FEEDBACK_MILLIS = 1200;
@@ -64,3 +71,9 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", tim
 observeElements("time", (time) => {
   time.title = timeFormat.format(new Date(requireType(time, HTMLTimeElement).dateTime));
 });
+
+observeElements("[data-include]", (element) =>
+  reportFailure(element, async () =>
+    element.append(await fetchFragment(element.dataset.include ?? "")),
+  ),
+);

@@ -107,6 +107,7 @@ public final class LegateNode implements AutoCloseable {
                 clock));
     AuditModule audit =
         closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), meters));
+    WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, clock));
 
     new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
     git.registerRoutes(routes);
@@ -131,8 +132,7 @@ public final class LegateNode implements AutoCloseable {
     webhooks.registerRoutes(routes);
     audit.registerRoutes(routes);
     reviews.registerRoutes(routes);
-    new WebModule(config, cluster, federation, catalog, reviews, diffs, clock)
-        .registerRoutes(routes);
+    web.registerRoutes(routes, catalog, reviews, webhooks.service(), audit.log());
     new SiteModule(cluster, federation, catalog.catalog()).registerRoutes(routes);
 
     AccessControl accessControl =
@@ -145,6 +145,7 @@ public final class LegateNode implements AutoCloseable {
     federation.start();
     catalog.start();
     reviews.start();
+    web.start();
     if (ssh.isPresent()) {
       ssh.get().start();
     }

@@ -1,15 +1,19 @@
 package dev.legate.server.node;
 
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
+import dev.legate.server.audit.AuditLog;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
-import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.web.account.CredentialPages;
+import dev.legate.server.web.account.OidcPages;
 import dev.legate.server.web.account.SignInPages;
+import dev.legate.server.web.admin.AuditPages;
+import dev.legate.server.web.admin.SitePages;
+import dev.legate.server.web.admin.StatusHistory;
 import dev.legate.server.web.code.BranchPages;
 import dev.legate.server.web.code.CodeRoutes;
 import dev.legate.server.web.code.CommitPages;
@@ -17,8 +21,10 @@ import dev.legate.server.web.code.TreePages;
 import dev.legate.server.web.diff.DiffPresenter;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.StaticAssets;
+import dev.legate.server.web.project.LeasePages;
 import dev.legate.server.web.project.ProjectPages;
 import dev.legate.server.web.project.SettingsPages;
+import dev.legate.server.web.project.WebhookPages;
 import dev.legate.server.web.review.CommentActions;
 import dev.legate.server.web.review.ConversationPages;
 import dev.legate.server.web.review.FilePages;
@@ -27,51 +33,61 @@ import dev.legate.server.web.review.ReviewDiffs;
 import dev.legate.server.web.review.SearchPages;
 import dev.legate.server.web.review.ThreadLoader;
 import dev.legate.server.web.review.ViewedFiles;
+import dev.legate.server.webhook.WebhookService;
 import java.time.Clock;
 
 /** Wires the web pages to the services of the other modules. */
-final class WebModule {
-  private final NodeConfig config;
-  private final SiteCluster cluster;
+final class WebModule implements AutoCloseable {
+  private final ClusterNode cluster;
   private final Federation federation;
-  private final CatalogModule catalog;
-  private final ReviewModule reviews;
   private final DiffService diffs;
   private final Clock clock;
   private final StaticAssets assets = new StaticAssets();
   private final PageRenderer pages;
   private final DiffPresenter presenter;
+  private final StatusHistory history;
 
-  WebModule(
-      NodeConfig config,
-      SiteCluster cluster,
-      Federation federation,
-      CatalogModule catalog,
-      ReviewModule reviews,
-      DiffService diffs,
-      Clock clock) {
-    this.config = config;
+  WebModule(ClusterNode cluster, Federation federation, DiffService diffs, Clock clock) {
     this.cluster = cluster;
     this.federation = federation;
-    this.catalog = catalog;
-    this.reviews = reviews;
     this.diffs = diffs;
     this.clock = clock;
     pages = new PageRenderer(federation, assets);
     presenter = new DiffPresenter(diffs, pages);
+    history = new StatusHistory(federation, clock);
   }
 
-  void registerRoutes(Routes allRoutes) {
+  void registerRoutes(
+      Routes allRoutes,
+      CatalogModule catalog,
+      ReviewModule reviews,
+      WebhookService webhooks,
+      AuditLog auditLog) {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
-    registerCatalogPages(routes);
+    registerCatalogPages(routes, catalog);
     registerCodePages(new CodeRoutes(routes, cluster));
-    registerReviewPages(routes);
+    registerReviewPages(routes, reviews);
+    new WebhookPages(webhooks, pages).registerRoutes(routes);
+    new LeasePages(cluster, pages).registerRoutes(routes);
+    new AuditPages(auditLog, pages).registerRoutes(routes);
+    new SitePages(cluster, federation, catalog.catalog(), history, pages).registerRoutes(routes);
   }
 
-  private void registerCatalogPages(Routes routes) {
-    new SignInPages(catalog.sessions(), config.catalog().oidc() != null, pages)
-        .registerRoutes(routes);
+  void start() {
+    history.start();
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+
+  private void registerCatalogPages(Routes routes, CatalogModule catalog) {
+    catalog
+        .oidc()
+        .ifPresent(oidc -> new OidcPages(oidc, catalog.sessions(), pages).registerRoutes(routes));
+    new SignInPages(catalog.sessions(), catalog.oidc().isPresent(), pages).registerRoutes(routes);
     new CredentialPages(catalog.users(), clock, pages).registerRoutes(routes);
     new ProjectPages(catalog.catalog(), catalog.projects(), pages).registerRoutes(routes);
     new SettingsPages(catalog.catalog(), catalog.projects(), catalog.protection(), pages)
@@ -85,7 +101,7 @@ final class WebModule {
     new BranchPages(pages).registerRoutes(routes);
   }
 
-  private void registerReviewPages(Routes routes) {
+  private void registerReviewPages(Routes routes, ReviewModule reviews) {
     ReviewServices services = reviews.services();
     ReviewDiffs reviewDiffs = new ReviewDiffs(services.ranges(), diffs);
     ThreadLoader threads = new ThreadLoader(services.anchors(), services.ranges(), diffs);

@@ -43,7 +43,8 @@ class ReviewThroughCutTest {
     fixture = ProjectFixture.create(directory);
     cluster = fixture.cluster();
     buildServer =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::reportBuild);
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::reportBuild);
     buildServer.start();
     Map<String, String> config =
         Map.of(

@@ -8,16 +8,11 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 
 /** Sign-in with a token or a one-time link, and sign-out. None of them needs another site. */
 public final class SignInPages {
-  /** Browsers read a leading "//" or "/\" as the start of another host's name. */
-  private static final Pattern LOCAL_URL = Pattern.compile("/(?![/\\\\])\\p{Graph}*");
-
   private final SessionService sessions;
   private final boolean oidcEnabled;
   private final PageRenderer pages;
@@ -41,10 +36,7 @@ public final class SignInPages {
   }
 
   private void showForm(RequestContext request) {
-    pages.render(
-        request,
-        "account/signIn",
-        Map.of("oidcEnabled", oidcEnabled, "returnUrl", getReturnUrl(Form.fromQuery(request))));
+    pages.render(request, "account/signIn", Map.of("oidcEnabled", oidcEnabled));
   }
 
   private void signInWithToken(RequestContext request) {
@@ -53,8 +45,8 @@ public final class SignInPages {
         sessions
             .signInWithToken(form.getTrimmed("token"), request.clientAddress())
             .orElseThrow(() -> HttpError.forbidden("This token is unknown, expired or revoked."));
-    setSessionCookie(request, cookie, SessionService.SESSION_LIFETIME);
-    pages.redirect(request, getReturnUrl(form));
+    SignInResponses.setSessionCookie(request, cookie);
+    pages.redirect(request, SignInResponses.sanitizeReturnUrl(form.get("return_to")));
   }
 
   private void signInWithLink(RequestContext request) {
@@ -62,31 +54,13 @@ public final class SignInPages {
         sessions
             .redeemSignInLink(Form.fromBody(request).get("code"))
             .orElseThrow(() -> HttpError.forbidden("This link has expired or was already used."));
-    setSessionCookie(request, cookie, SessionService.SESSION_LIFETIME);
+    SignInResponses.setSessionCookie(request, cookie);
     pages.redirect(request, "/");
   }
 
   private void signOut(RequestContext request) {
     sessions.signOut(Objects.requireNonNull(request.http().cookie(AccessControl.SESSION_COOKIE)));
-    setSessionCookie(request, "", Duration.ZERO);
+    SignInResponses.deleteCookie(request, AccessControl.SESSION_COOKIE);
     pages.redirect(request, "/login");
-  }
-
-  private static void setSessionCookie(RequestContext request, String value, Duration lifetime) {
-    request
-        .http()
-        .header(
-            "Set-Cookie",
-            "%s=%s; Path=/; Max-Age=%d; HttpOnly; SameSite=Lax%s"
-                .formatted(
-                    AccessControl.SESSION_COOKIE,
-                    value,
-                    lifetime.toSeconds(),
-                    request.baseUrl().startsWith("https:") ? "; Secure" : ""));
-  }
-
-  private static String getReturnUrl(Form form) {
-    String url = form.get("return_to");
-    return LOCAL_URL.matcher(url).matches() ? url : "/";
   }
 }

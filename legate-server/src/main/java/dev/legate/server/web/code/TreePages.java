@@ -57,7 +57,7 @@ public final class TreePages {
     if (view.refs().find(Constants.R_HEADS + defaultBranch).isPresent()) {
       showEntry(request, view, repository);
     } else {
-      pages.render(request, "code/empty", Map.of("cloneUrl", getCloneUrl(request)));
+      pages.render(request, "code/empty", Map.of());
     }
   }
 
@@ -86,7 +86,6 @@ public final class TreePages {
           .ifPresent(document -> parameters.put("readme", document));
     }
     parameters.put("entries", entries);
-    parameters.put("cloneUrl", getCloneUrl(request));
     pages.render(request, "code/tree", parameters);
   }
 
@@ -159,9 +158,5 @@ public final class TreePages {
             location.getUrl("blob", ""),
             location.getUrl("raw", ""),
             Urls.encodePath(directory)));
-  }
-
-  private static String getCloneUrl(RequestContext request) {
-    return request.baseUrl() + Urls.toProject(request.access().project()) + ".git";
   }
 }

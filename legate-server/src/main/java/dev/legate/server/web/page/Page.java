@@ -36,6 +36,14 @@ public final class Page {
     return Urls.toProject(access().project());
   }
 
+  public String cloneUrl() {
+    return request.baseUrl() + projectUrl() + ".git";
+  }
+
+  public String sshUrl() {
+    return request.sshBaseUrl();
+  }
+
   public String path() {
     return request.http().path();
   }

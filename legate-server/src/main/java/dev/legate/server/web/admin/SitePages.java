@@ -1,0 +1,89 @@
+package dev.legate.server.web.admin;
+
+import dev.legate.cluster.ClusterNode;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.Project;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteStatus;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.web.admin.StatusHistory.Sample;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The operators' overview of this site and its links. Nothing on it crosses a link. */
+public final class SitePages {
+  private static final int PROJECT_COUNT = 10;
+
+  private final ClusterNode cluster;
+  private final Federation federation;
+  private final Catalog catalog;
+  private final StatusHistory history;
+  private final PageRenderer pages;
+
+  /** A link with the recent history of its backlog, in records, and its lag, in milliseconds. */
+  public record LinkView(SiteStatus.Peer peer, Plot backlog, Plot lag) {}
+
+  public SitePages(
+      ClusterNode cluster,
+      Federation federation,
+      Catalog catalog,
+      StatusHistory history,
+      PageRenderer pages) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.history = history;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    routes.get("/-/sites", AccessRule.SITE_ADMIN, this::showSites);
+  }
+
+  private void showSites(RequestContext request) {
+    Map<String, Object> parameters = new HashMap<>();
+    parameters.put("nodes", cluster.administration().describeNodes());
+    parameters.put("shards", cluster.listShards());
+    parameters.put("reserves", federation.listLowestReserves(PROJECT_COUNT));
+    parameters.put("catalog", catalog.view());
+    parameters.put(
+        "projects", findProjects(Form.fromQuery(request).getTrimmed("q").toLowerCase(Locale.ROOT)));
+    try {
+      SiteStatus status = federation.status();
+      List<Sample> samples = history.listSamples(status);
+      parameters.put("status", status);
+      parameters.put(
+          "links", status.peers().stream().map(peer -> createLinkView(peer, samples)).toList());
+    } catch (RefusedException e) {
+      // The status needs every shard, and the list of nodes matters most when one is down.
+      parameters.put("statusError", e.getRefusal().getMessage());
+    }
+    pages.render(request, "admin/sites", parameters);
+  }
+
+  private List<Project> findProjects(String query) {
+    return catalog
+        .view()
+        .streamProjects()
+        .filter(project ->
+            CatalogNames.formatFullName(project).toLowerCase(Locale.ROOT).contains(query))
+        .limit(PROJECT_COUNT)
+        .toList();
+  }
+
+  private static LinkView createLinkView(SiteStatus.Peer peer, List<Sample> samples) {
+    String site = peer.link().site();
+    return new LinkView(
+        peer,
+        Plot.create(samples, site, SiteStatus.Peer::pendingRecords),
+        Plot.create(samples, site, sample -> sample.lag().toMillis()));
+  }
+}

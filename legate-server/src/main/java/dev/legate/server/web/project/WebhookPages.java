@@ -1,0 +1,97 @@
+package dev.legate.server.web.project;
+
+import static dev.legate.server.web.project.SettingsPages.RULE;
+import static dev.legate.server.web.project.SettingsPages.getSettingsUrl;
+
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
+import dev.legate.server.webhook.WebhookService;
+import dev.legate.server.webhook.WebhookService.Settings;
+import dev.legate.server.webhook.WebhookService.Target;
+import dev.legate.server.webhook.proto.Delivery;
+import dev.legate.server.webhook.proto.Webhook;
+import java.util.Map;
+
+/** A project's webhooks at this site, with their deliveries. */
+public final class WebhookPages {
+  private static final String PATH = SettingsPages.PATH + "/hooks";
+
+  private final WebhookService webhooks;
+  private final PageRenderer pages;
+
+  public WebhookPages(WebhookService webhooks, PageRenderer pages) {
+    this.webhooks = webhooks;
+    this.pages = pages;
+  }
+
+  public void registerRoutes(Routes routes) {
+    routes.get(PATH, RULE, this::showHooks);
+    routes.post(PATH, RULE, this::createHook);
+    routes.get(PATH + "/{hook}", RULE, this::showHook);
+    routes.post(PATH + "/{hook}", RULE, this::updateHook);
+    routes.post(PATH + "/{hook}/delete", RULE, this::deleteHook);
+    routes.post(PATH + "/{hook}/ping", RULE, this::sendPing);
+    routes.post(PATH + "/{hook}/deliveries/{delivery}", RULE, this::redeliver);
+  }
+
+  private void showHooks(RequestContext request) {
+    pages.render(
+        request, "project/hooks", Map.of("hooks", webhooks.listHooks(Target.of(request.access()))));
+  }
+
+  private void showHook(RequestContext request) {
+    Webhook hook = webhooks.getHook(Target.of(request.access()), getHookId(request));
+    Slice<Delivery> deliveries =
+        Slice.of(request, webhooks.listDeliveries(request.access(), hook.getId()).stream());
+    pages.render(request, "project/hook", Map.of("hook", hook, "deliveries", deliveries));
+  }
+
+  private void createHook(RequestContext request) {
+    Webhook hook =
+        webhooks.createHook(Target.of(request.access()), parseSettings(request), request.baseUrl());
+    redirectToHook(request, hook.getId());
+  }
+
+  private void updateHook(RequestContext request) {
+    Webhook hook =
+        webhooks.updateHook(
+            Target.of(request.access()), getHookId(request), parseSettings(request));
+    redirectToHook(request, hook.getId());
+  }
+
+  private void deleteHook(RequestContext request) {
+    webhooks.deleteHook(Target.of(request.access()), getHookId(request));
+    pages.redirect(request, getSettingsUrl(request, "/hooks"));
+  }
+
+  private void sendPing(RequestContext request) {
+    webhooks.sendPing(request.access(), getHookId(request));
+    redirectToHook(request, getHookId(request));
+  }
+
+  private void redeliver(RequestContext request) {
+    webhooks.redeliver(request.access(), getHookId(request), request.pathParamAsLong("delivery"));
+    redirectToHook(request, getHookId(request));
+  }
+
+  private void redirectToHook(RequestContext request, int hookId) {
+    pages.redirect(request, getSettingsUrl(request, "/hooks/" + hookId));
+  }
+
+  private static int getHookId(RequestContext request) {
+    return request.pathParamAsInt("hook");
+  }
+
+  private static Settings parseSettings(RequestContext request) {
+    Form form = Form.fromBody(request);
+    return new Settings(
+        form.getTrimmed("url"),
+        form.get("secret").isEmpty() ? null : form.get("secret"),
+        form.getBoolean("form_encoded"),
+        form.getAll("event"),
+        form.has("active"));
+  }
+}

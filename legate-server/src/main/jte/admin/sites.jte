@@ -1,0 +1,62 @@
+@import dev.legate.cluster.ShardLocation
+@import dev.legate.cluster.admin.NodeDescription
+@import dev.legate.core.catalog.CatalogNames
+@import dev.legate.core.catalog.CatalogView
+@import dev.legate.core.policy.NumberReserve
+@import dev.legate.core.proto.Project
+@import dev.legate.federation.SiteStatus
+@import dev.legate.server.web.admin.SitePages
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Urls
+@import java.util.List
+@param Page page
+@param List<NodeDescription> nodes
+@param List<ShardLocation> shards
+@param List<NumberReserve> reserves
+@param CatalogView catalog
+@param List<Project> projects
+@param SiteStatus status = null
+@param List<SitePages.LinkView> links = null
+@param String statusError = null
+@template.layout.document(page = page, title = "Sites", content = @`
+  <div>
+    <h1>Sites</h1>
+    <p class="muted">As seen from ${page.site()}, ${page.site().equals(page.primary()) ? "the primary" : "a replica of " + page.primary()}.</p>
+  </div>
+  @if(status == null)
+    <p class="notice danger">The backlog is unknown: ${statusError}</p>
+  @else
+    @template.admin.status(page, status, links, catalog)
+  @endif
+  @template.admin.nodes(nodes, shards)
+  @if(!reserves.isEmpty())
+    <section class="card">
+      <div class="card-header"><h2>Shortest number reserves</h2><span class="muted small">Among this node's projects with recent reviews.</span></div>
+      <ul class="item-list">
+        @for(NumberReserve reserve : reserves)
+          <li>
+            <strong class="grow">${catalog.findProject(reserve.projectId()).map(CatalogNames::formatFullName).orElse("")}</strong>
+            <span class="muted small">@template.project.reserve(reserve)</span>
+          </li>
+        @endfor
+      </ul>
+    </section>
+  @endif
+  <section id="projects" class="card">
+    <div class="card-header">
+      <h2 class="grow">Leases and review numbers</h2>
+      <form action="/-/sites#projects"><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Find a project" placeholder="Find a project"></form>
+    </div>
+    <ul class="item-list">
+      @for(Project project : projects)
+        <li>
+          <a class="title-link grow" href="${Urls.toProject(project)}/settings/leases">${CatalogNames.formatFullName(project)}</a>
+          <%-- Each row is a request of its own, so that it is routed to a node that holds the project. --%>
+          <div class="row" data-include="${Urls.toProject(project)}/settings/leases/summary"></div>
+        </li>
+      @else
+        <li class="muted">No projects found.</li>
+      @endfor
+    </ul>
+  </section>
+`)

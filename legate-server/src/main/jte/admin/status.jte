@@ -1,0 +1,30 @@
+@import dev.legate.core.catalog.CatalogNames
+@import dev.legate.core.catalog.CatalogView
+@import dev.legate.federation.SiteStatus
+@import dev.legate.server.web.admin.SitePages
+@import dev.legate.server.web.page.Page
+@import java.util.List
+@param Page page
+@param SiteStatus status
+@param List<SitePages.LinkView> links
+@param CatalogView catalog
+@if(status.recovering())
+  <p class="notice warning">This site was restored from a backup. It refuses writes until it has recovered its later records from its peers.</p>
+@endif
+@for(SitePages.LinkView link : links)
+  @template.admin.link(page, link)
+@endfor
+<section class="card">
+  <div class="card-header"><h2>Stopped streams</h2></div>
+  <ul class="item-list">
+    @for(SiteStatus.StoppedStream stream : status.stoppedStreams())
+      <li>
+        <span class="badge danger">stopped</span>
+        <strong>${catalog.findProject(stream.projectId()).map(CatalogNames::formatFullName).orElse("project " + stream.projectId())}</strong>
+        <span class="grow">${stream.reason()}</span>
+      </li>
+    @else
+      <li class="muted">None.</li>
+    @endfor
+  </ul>
+</section>
