@@ -32,6 +32,9 @@ public final class GroupClient {
   private volatile Optional<String> confirmedLeader = Optional.empty();
   private volatile Optional<String> fastestPeer = Optional.empty();
 
+  /** Set while polls find no leader. Once it expires, callers wait for only one more poll. */
+  private volatile Optional<Deadline> outageDeadline = Optional.empty();
+
   public GroupClient(ConsensusNode consensus, int groupId) {
     this.consensus = consensus;
     this.groupId = groupId;
@@ -56,7 +59,7 @@ public final class GroupClient {
       while (!deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
         Optional<MemberStatus> leader =
             confirmation.runOrJoin().get(deadline.getRemaining().toNanos(), NANOSECONDS);
-        if (leader.isPresent()) {
+        if (leader.isPresent() || outageDeadline.filter(Deadline::isExpired).isPresent()) {
           return leader;
         }
       }
@@ -72,7 +75,8 @@ public final class GroupClient {
 
   /** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
   public void refreshLeader() {
-    if (findLeaderOfLocalMember().isEmpty() && refreshing.compareAndSet(false, true)) {
+    if ((findLeaderOfLocalMember().isEmpty() || outageDeadline.isPresent())
+        && refreshing.compareAndSet(false, true)) {
       consensus
           .executor()
           .execute(() -> {
@@ -91,18 +95,17 @@ public final class GroupClient {
    */
   public ProposalReply propose(byte[] content, Deadline deadline) {
     ProposalReply failure = RatisGroup.NOT_ACCEPTED;
-    Optional<String> leader = findLeader();
-    while (!deadline.isExpired()) {
-      if (leader.isPresent()) {
-        ProposalReply reply = proposeTo(leader.get(), content, deadline.getRemaining());
-        if (reply.getOutcome() == ProposalReply.Outcome.COMMITTED) {
-          return reply;
-        }
-        if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
-          failure = reply;
-        }
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    Optional<String> leader =
+        findLeader().or(() -> confirmLeader(deadline).map(MemberStatus::getNode));
+    while (leader.isPresent() && !deadline.isExpired()) {
+      ProposalReply reply = proposeTo(leader.get(), content, deadline.getRemaining());
+      if (reply.getOutcome() == ProposalReply.Outcome.COMMITTED) {
+        return reply;
       }
+      if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
+        failure = reply;
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       leader = confirmLeader(deadline).map(MemberStatus::getNode);
     }
     return failure;
@@ -147,6 +150,11 @@ public final class GroupClient {
         new StatusPoll(consensus, groupId)
             .pollUntil(this::evaluateStatuses, firstChoice, Deadline.after(Duration.ofSeconds(1)));
     confirmedLeader = leader.map(MemberStatus::getNode);
+    outageDeadline =
+        leader.isPresent()
+            ? Optional.empty()
+            : outageDeadline.or(
+                () -> Optional.of(Deadline.after(consensus.config().requestTimeout())));
     return leader;
   }
 

@@ -51,7 +51,14 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   byte[] receiveEntries(ByteString content) throws IOException {
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(content.asReadOnlyByteBuffer());
-    requirePermitted(guard.permitsLeader(request.getLeaderTerm()));
+    long termFloor = guard.findTermFloor().orElseThrow(this::createRecoveringException);
+    if (request.getLeaderTerm() < termFloor) {
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+          .setTerm(termFloor)
+          .build()
+          .toByteArray();
+    }
     RaftServer.Division division = stateMachine.getDivision();
     // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
     // must wait for the flush of the first, and must fail if that flush did.
@@ -184,16 +191,17 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     LogPosition lastEntry =
         new LogPosition(
             request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
-    requirePermitted(
+    boolean permitted =
         request.getPreVote()
             ? guard.permitsPreVote(lastEntry)
-            : guard.permitsVote(request.getCandidateTerm(), lastEntry));
+            : guard.permitsVote(request.getCandidateTerm(), lastEntry);
+    if (!permitted) {
+      throw createRecoveringException();
+    }
   }
 
-  private void requirePermitted(boolean permitted) throws IOException {
-    if (!permitted) {
-      throw new IOException("recovering: " + guard.getWaitReason());
-    }
+  private IOException createRecoveringException() {
+    return new IOException("recovering: " + guard.getWaitReason());
   }
 
   private void requireNotDraining() throws IOException {

@@ -54,6 +54,7 @@ final class RatisGroup implements ConsensusGroup {
 
   private static final Logger logger = LoggerFactory.getLogger(RatisGroup.class);
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration DISK_STALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final ConsensusNode consensus;
@@ -69,7 +70,10 @@ final class RatisGroup implements ConsensusGroup {
   private final PeriodicTask monitor;
   private final ClientId clientId = ClientId.randomId();
   private final boolean hadHistory;
+  private final Duration monitorInterval;
   private boolean recoveryRecorded;
+  private long observedFlushIndex;
+  private Duration diskStall = Duration.ZERO;
 
   RatisGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
@@ -103,11 +107,8 @@ final class RatisGroup implements ConsensusGroup {
       throw new IOException("Cannot open the Raft log in " + directory.root(), e);
     }
     division = stateMachine.getDivision();
-    monitor =
-        new PeriodicTask(
-            "raft-monitor-" + groupId,
-            consensus.config().electionTimeout().dividedBy(2),
-            this::monitorMember);
+    monitorInterval = consensus.config().electionTimeout().dividedBy(2);
+    monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
   void startMonitor() {
@@ -303,6 +304,24 @@ final class RatisGroup implements ConsensusGroup {
       recoveryRecorded = true;
     }
     endpoint.probeSlowFollowers();
+    detectDiskStall(status);
+  }
+
+  /**
+   * Ratis commits nothing that the leader has not flushed, yet its heartbeats prevent elections.
+   */
+  private void detectDiskStall(MemberStatus status) {
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    boolean stalled = flushIndex == observedFlushIndex && flushIndex < status.getLastIndex();
+    observedFlushIndex = flushIndex;
+    // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
+    diskStall = stalled ? diskStall.plus(monitorInterval) : Duration.ZERO;
+    if (diskStall.compareTo(DISK_STALL_TIMEOUT) > 0
+        && division.getInfo().isLeader()
+        && status.getMembersCount() > 2) {
+      stateMachine.notifyLogFailed(
+          new IOException("The log has not been flushed for " + diskStall), null);
+    }
   }
 
   private void compareLogs() {

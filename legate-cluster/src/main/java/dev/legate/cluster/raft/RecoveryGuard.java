@@ -100,15 +100,10 @@ final class RecoveryGuard {
     return current == null ? OptionalLong.empty() : OptionalLong.of(current.term());
   }
 
-  boolean permitsLeader(long term) {
-    Floor current = floor;
-    return current != null && term >= current.term();
-  }
-
   /** Applies to a vote for another member and to this member's own candidacy alike. */
   boolean permitsVote(long term, LogPosition candidateLastEntry) {
     // This member may already have voted in the floor's term.
-    return permitsLeader(term - 1) && permitsPreVote(candidateLastEntry);
+    return term > findTermFloor().orElse(Long.MAX_VALUE) && permitsPreVote(candidateLastEntry);
   }
 
   boolean permitsPreVote(LogPosition candidateLastEntry) {

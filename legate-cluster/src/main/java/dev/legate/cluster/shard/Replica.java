@@ -1,6 +1,7 @@
 package dev.legate.cluster.shard;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
@@ -34,6 +35,7 @@ final class Replica implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
   private final int shardId;
@@ -49,6 +51,7 @@ final class Replica implements AutoCloseable {
   private volatile boolean caughtUp;
   private volatile boolean leading;
   private volatile Optional<String> lastFailure = Optional.empty();
+  private Duration reopenDelay = Duration.ZERO;
   private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
 
   Replica(int shardId, NodeContext context, GroupClient client) {
@@ -135,8 +138,13 @@ final class Replica implements AutoCloseable {
     try {
       if (current != null) {
         superviseGroup(current);
+        reopenDelay = caughtUp ? Duration.ZERO : reopenDelay;
         Thread.sleep(SUPERVISION_INTERVAL);
       } else if (directory.exists()) {
+        Thread.sleep(reopenDelay);
+        reopenDelay =
+            Comparators.min(
+                MAX_REOPEN_DELAY, reopenDelay.multipliedBy(2).plus(SUPERVISION_INTERVAL));
         openGroup();
       } else if (shardId != SiteCluster.METADATA_SHARD_ID
           || (followLeader() && isDesiredMember())) {

@@ -37,6 +37,9 @@ public final class ShardApplier implements LogApplier {
 
   private record Evaluation(Command command, Outcome outcome) {}
 
+  /** Each retained log entry costs heap whatever its size. */
+  private static final int MIN_COUNTED_ENTRY_BYTES = 1 << 10;
+
   private final int shardId;
   private final ShardStore store;
   private final ShardStateMachine stateMachine;
@@ -97,7 +100,7 @@ public final class ShardApplier implements LogApplier {
       }
     }
     store.commit(buffer, storingCommands, position.term(), position.index());
-    appliedBytes.addAndGet(content.size());
+    appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, content.size()));
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {
       if (!evaluation.outcome().records().isEmpty()) {

@@ -19,6 +19,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LatencyBenchmark.class,
       ThroughputBenchmark.class,
+      ConsensusBenchmark.class,
+      FailoverBenchmark.class,
     })
 public final class BenchmarkCommand {
   private BenchmarkCommand() {}

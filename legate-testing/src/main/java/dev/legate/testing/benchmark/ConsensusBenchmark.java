@@ -1,6 +1,5 @@
 package dev.legate.testing.benchmark;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
@@ -33,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
@@ -41,48 +41,48 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
 
 /**
  * Measures commits and linearizable reads alone, without Git or HTTP. Three nodes run in this JVM
  * with real sockets, TLS and fsync, so the process's CPU time is that of the whole site.
- *
- * <p>Arguments: the first of six free ports, and the number of shards (default 6).
  */
-public final class ConsensusBenchmark {
+@CommandLine.Command(
+    name = "consensus",
+    description = "Commits and reads inside a site, without Git.")
+final class ConsensusBenchmark implements Callable<Integer> {
   private static final String SITE = "benchmark";
   private static final int PROJECT_COUNT = 48;
   private static final int VALUE_BYTES = 4096;
   private static final Duration PHASE_DURATION = Duration.ofSeconds(5);
 
-  private final List<ClusterNode> nodes;
+  @CommandLine.Option(names = "--base-port", description = "The first of six free ports.")
+  private int firstPort = 9700;
 
-  private ConsensusBenchmark(List<ClusterNode> nodes) {
-    this.nodes = nodes;
-  }
+  @CommandLine.Option(names = "--shards", description = "Project shards.")
+  private int shardCount = SiteBootstrap.getDefaultShardCount(3);
 
-  public static void main(String[] arguments) throws IOException {
-    checkArgument(arguments.length > 0, "Arguments: FIRST_PORT [SHARD_COUNT]");
-    int firstPort = Integer.parseInt(arguments[0]);
-    int shardCount = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 6;
+  private final List<ClusterNode> nodes = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
     try (Closer closer = Closer.create()) {
-      ConsensusBenchmark benchmark =
-          new ConsensusBenchmark(startSite(firstPort, shardCount, closer));
+      startSite(closer);
       System.out.println("operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)");
       for (int round = 0; round < 3; round++) {
-        benchmark.measure("warm-up", 16, ConsensusBenchmark::writeAndVerify);
+        measure("warm-up", 16, ConsensusBenchmark::writeAndVerify);
       }
       for (int clientCount : List.of(1, 8, 64, 512)) {
-        benchmark.measure(
-            "write", clientCount, (node, projectId) -> writeValue(node, projectId, "value"));
+        measure("write", clientCount, (node, projectId) -> writeValue(node, projectId, "value"));
       }
       for (int clientCount : List.of(1, 64)) {
-        benchmark.measure("read", clientCount, (node, projectId) -> node.read(projectId).close());
+        measure("read", clientCount, (node, projectId) -> node.read(projectId).close());
       }
     }
+    return 0;
   }
 
-  private static List<ClusterNode> startSite(int firstPort, int shardCount, Closer closer)
-      throws IOException {
+  private void startSite(Closer closer) throws IOException {
     Path directory = Files.createTempDirectory("consensus-benchmark");
     closer.register(() -> Disk.deleteRecursively(directory));
     CertificateAuthority authority = CertificateAuthority.create(directory);
@@ -92,7 +92,6 @@ public final class ConsensusBenchmark {
                 new NodeAddress(
                     "node-" + index, "127.0.0.1", firstPort + 2 * index, firstPort + 2 * index + 1))
             .toList();
-    List<ClusterNode> nodes = new ArrayList<>();
     for (NodeAddress address : addresses) {
       Path dataDirectory = directory.resolve(address.name());
       TlsFiles tls = authority.issue(SITE, address.name(), dataDirectory);
@@ -111,7 +110,6 @@ public final class ConsensusBenchmark {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
     }
     LongStream.rangeClosed(1, PROJECT_COUNT).forEach(nodes.getFirst()::locate);
-    return nodes;
   }
 
   private void measure(String name, int clientCount, ObjLongConsumer<SiteCluster> operation) {

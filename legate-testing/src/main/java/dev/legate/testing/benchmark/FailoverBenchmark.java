@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.local.ManagedProcess;
+import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
@@ -14,28 +15,33 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /**
  * Measures how long pushes on two nodes stall while the third is killed, paused or stopped, and how
  * long that node takes to be ready again. Any failed push ends the run.
- *
- * <p>Arguments: rounds for each fault (default 6), and the election timeout (default: the
- * server's).
  */
-public final class FailoverBenchmark {
+@Command(name = "failover", description = "Pushes while a node is killed, paused or stopped.")
+final class FailoverBenchmark implements Callable<Integer> {
   private static final int PROJECT_COUNT = 6;
 
-  private FailoverBenchmark() {}
+  @Option(names = "--rounds", description = "Rounds for each kind of fault.")
+  private int roundCount = 6;
 
-  public static void main(String[] arguments) throws IOException {
-    int roundCount = arguments.length > 0 ? Integer.parseInt(arguments[0]) : 6;
+  @Option(names = "--election-timeout", description = "The nodes' cluster.electionTimeout.")
+  private Duration electionTimeout = ClusterConfig.defaults().electionTimeout();
+
+  @Override
+  public Integer call() throws IOException {
     TestCluster.Builder builder =
-        TestCluster.builder().productionJvm().roundTripTime(Duration.ofMillis(190));
-    if (arguments.length > 1) {
-      builder.config("cluster.electionTimeout", arguments[1]);
-    }
+        TestCluster.builder()
+            .productionJvm()
+            .roundTripTime(Duration.ofMillis(190))
+            .config("cluster.electionTimeout", electionTimeout.toMillis() + "ms");
     try (TestCluster cluster = builder.start()) {
       TestUser user = cluster.createUser("asha");
       List<TestProject> projects =
@@ -57,6 +63,7 @@ public final class FailoverBenchmark {
         }
       }
     }
+    return 0;
   }
 
   private static void runRound(
