@@ -143,6 +143,7 @@ final class Maintenance implements AutoCloseable {
 
   private void schedule(ProjectObjects project, Duration delay) {
     if (scheduledProjects.add(project)) {
+      resources.meters().pendingProjects().incrementAndGet();
       submit(project, delay);
     }
   }
@@ -172,6 +173,7 @@ final class Maintenance implements AutoCloseable {
       schedule(project, Duration.ZERO);
     }
     scheduleRepackIfNeeded(project, project.getSource().tables().getManifest());
+    resources.meters().pendingProjects().decrementAndGet();
   }
 
   @CanIgnoreReturnValue

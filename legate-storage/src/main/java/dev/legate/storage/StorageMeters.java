@@ -1,10 +1,13 @@
 package dev.legate.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.legate.storage.db.Database;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The metrics of a node's storage. */
 record StorageMeters(
@@ -14,7 +17,8 @@ record StorageMeters(
     Counter scrubbedBytes,
     Counter corruptions,
     Counter repairs,
-    Counter maintenanceFailures) {
+    Counter maintenanceFailures,
+    AtomicInteger pendingProjects) {
   static StorageMeters register(MeterRegistry registry, Database database, Disk disk) {
     registry.gauge("legate.storage.disk.free.bytes", disk, value -> (double) value.getFreeBytes());
     registry.gauge(
@@ -28,6 +32,7 @@ record StorageMeters(
         registry.counter("legate.storage.scrubbed.bytes"),
         registry.counter("legate.storage.corruptions"),
         registry.counter("legate.storage.repairs"),
-        registry.counter("legate.storage.maintenance.failures"));
+        registry.counter("legate.storage.maintenance.failures"),
+        requireNonNull(registry.gauge("legate.storage.maintenance.pending", new AtomicInteger())));
   }
 }

@@ -16,6 +16,9 @@ public interface GitServer extends Closeable {
   /** Returns the processes that, with their descendants, make up the server. */
   List<ProcessHandle> listProcesses();
 
+  /** Returns once every repository is packed as well as the server would ever pack it. */
+  void finishMaintenance();
+
   default Dataset createDataset(String prefix, int projectCount, int monorepoFileCount) {
     return Dataset.create(createProjects(prefix, projectCount), SITE, monorepoFileCount);
   }

@@ -1,10 +1,14 @@
 package dev.legate.testing.benchmark.server;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.legate.cli.local.Polling;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
@@ -65,6 +69,23 @@ public final class LegateServer implements GitServer {
     return site.nodes().stream()
         .map(node -> cluster.process(node).findHandle().orElseThrow())
         .toList();
+  }
+
+  @Override
+  public void finishMaintenance() {
+    cluster.awaitConvergence();
+    for (TestNode node : cluster.nodes()) {
+      checkState(
+          Polling.waitUntil(
+              Duration.ofHours(1),
+              () ->
+                  node.api(cluster.admin())
+                      .send("GET", "/metrics", null)
+                      .body()
+                      .contains("legate_storage_maintenance_pending 0.0")),
+          "%s is still repacking",
+          node.name());
+    }
   }
 
   @Override

@@ -163,6 +163,11 @@ final class PeerProcesses {
       }
 
       @Override
+      public void finishMaintenance() {
+        run("find", ".", "-name", "*.git", "-prune", "-exec", "git", "-C", "{}", "gc", ";");
+      }
+
+      @Override
       public void close() {
         stop();
       }

@@ -47,9 +47,8 @@ import picocli.CommandLine.Parameters;
  * time with the unavoidable work: inflating the pack and hashing its objects.
  */
 @CommandLine.Command(
-    name = "scripts/run-tool benchmark.storage.IngestBenchmark",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true)
+    name = "ingest",
+    description = "The cost of checking and storing a push, in process.")
 public final class IngestBenchmark implements Callable<Integer> {
   private static final String SITE = "frankfurt";
   private static final String BRANCH = "refs/heads/topic";
@@ -67,10 +66,6 @@ public final class IngestBenchmark implements Callable<Integer> {
   private int roundCount = 6;
 
   private final ShardStateMachine stateMachine = new ShardStateMachine(SITE, 1);
-
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new IngestBenchmark()).execute(arguments));
-  }
 
   @Override
   public Integer call() throws IOException, DataFormatException {
