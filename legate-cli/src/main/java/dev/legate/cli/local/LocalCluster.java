@@ -29,6 +29,8 @@ public final class LocalCluster {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
+          // Class loading would otherwise trigger full collections, and those trigger elections.
+          "-XX:MetaspaceSize=256m",
           "-Xmx1g");
 
   /** How long the processes of a cluster live. */

@@ -38,6 +38,14 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class TestCluster extends ClusterClient implements AutoCloseable {
+  /** Short-lived nodes that share a machine gain nothing from the optimizing compiler. */
+  private static final List<String> LOW_OVERHEAD_JVM_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=240m",
+          "-XX:+UseSerialGC",
+          "-Xmn96m");
+
   private static @Nullable TestCluster sharedCluster;
 
   private final LocalCluster local;
@@ -189,7 +197,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     private int nodeCount = 3;
     private int spareNodeCount;
     private boolean isPartitionable;
-    private List<String> jvmTuning = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+    private List<String> jvmTuning = LOW_OVERHEAD_JVM_OPTIONS;
     private Path parentDirectory = Path.of("target", "clusters");
     private NetworkConditions conditions =
         new NetworkConditions(

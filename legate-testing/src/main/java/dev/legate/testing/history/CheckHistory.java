@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -41,6 +43,15 @@ public final class CheckHistory implements Callable<Integer> {
       description = "The cluster.json of a running cluster, into which you inject the faults.")
   private @Nullable Path descriptorFile;
 
+  @Option(names = "--sites", split = ",", description = "Site names, the primary first.")
+  private String[] sites = {"frankfurt", "bangalore"};
+
+  @Option(names = "--nodes", description = "Nodes per site, at least 3.")
+  private int nodeCount = 3;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Node configuration override.")
+  private Map<String, String> configOverrides = new LinkedHashMap<>();
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new CheckHistory()).execute(arguments));
   }
@@ -50,7 +61,7 @@ public final class CheckHistory implements Callable<Integer> {
     Files.createDirectories(outputDirectory);
     ClusterClient cluster =
         descriptorFile == null
-            ? HistoryRun.configureCluster().parentDirectory(outputDirectory).start()
+            ? startCluster()
             : new ClusterClient(ClusterDescriptor.read(descriptorFile));
     HistoryRun.Settings settings =
         new HistoryRun.Settings(
@@ -66,5 +77,11 @@ public final class CheckHistory implements Callable<Integer> {
       ownCluster.close();
     }
     return 0;
+  }
+
+  private TestCluster startCluster() {
+    TestCluster.Builder builder = HistoryRun.configureCluster();
+    configOverrides.forEach(builder::config);
+    return builder.sites(sites).nodesPerSite(nodeCount).parentDirectory(outputDirectory).start();
   }
 }

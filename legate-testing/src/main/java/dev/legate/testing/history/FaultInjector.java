@@ -57,7 +57,7 @@ final class FaultInjector {
           case WIPE_NODE -> wipeNode(node);
           case ROLL_BACK_NODE -> rollBackNode(node);
           case CRASH_SITE -> crashSite();
-          case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1), nodes.get(2));
+          case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1));
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
           case FLAP_LINK -> flapLink();
@@ -109,7 +109,7 @@ final class FaultInjector {
   }
 
   /** Leaves a majority running in which no node has the latest writes. It must not elect. */
-  private Runnable startStaleMajority(TestNode damaged, TestNode lagging, TestNode current) {
+  private Runnable startStaleMajority(TestNode damaged, TestNode lagging) {
     boolean isRollback = random.nextBoolean();
     if (isRollback) {
       saveDisk(damaged);
@@ -132,7 +132,7 @@ final class FaultInjector {
                     node.anonymousApi().isAvailable("/healthz")
                         || !cluster.process(node).isRunning()));
     sleepBetween(2_000, 3_000);
-    return () -> cluster.startNode(current);
+    return () -> site.nodes().forEach(cluster::startNode);
   }
 
   private Runnable cutLink() {
