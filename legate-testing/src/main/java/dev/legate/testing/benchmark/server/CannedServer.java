@@ -24,6 +24,8 @@ import org.eclipse.jgit.transport.PacketLineIn;
 final class CannedServer {
   private static final String CAPABILITIES = "\0report-status side-band-64k quiet ofs-delta";
 
+  private static final Map<String, String> NO_REFS = Map.of("capabilities^{}", "0".repeat(40));
+
   private final Map<String, Map<String, String>> refsByRepository = new ConcurrentHashMap<>();
 
   private CannedServer() {}
@@ -80,7 +82,7 @@ final class CannedServer {
   private static String advertise(Map<String, String> refs) {
     StringBuilder body = new StringBuilder(toPacket("# service=git-receive-pack\n") + "0000");
     String suffix = CAPABILITIES;
-    for (Map.Entry<String, String> ref : refs.entrySet()) {
+    for (Map.Entry<String, String> ref : (refs.isEmpty() ? NO_REFS : refs).entrySet()) {
       body.append(toPacket(ref.getValue() + " " + ref.getKey() + suffix + "\n"));
       suffix = "";
     }

@@ -210,7 +210,7 @@ final class PeerProcesses {
   }
 
   private static boolean isListening(int port) {
-    try (var _ = new Socket(HOST, port)) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
       return true;
     } catch (IOException e) {
       return false;
