@@ -42,7 +42,7 @@ class ReviewConvergenceTest {
       TestSite site = random.nextBoolean() ? frankfurt : bangalore;
       TestSite peer = site == frankfurt ? bangalore : frankfurt;
       // Clocks that tie or run backward are the hard cases for the greatest-stamp rule.
-      site.timeMillis = 1000 + random.nextInt(3);
+      site.timeMillis = 1000 + random.nextLong(3);
       CommandResult result = site.apply(chooseCommand(random, site, peer, 10 + 2 * step));
       assertThat(result.getRefusal().getMessage()).doesNotContain("internal error");
       if (random.nextInt(6) == 0) {

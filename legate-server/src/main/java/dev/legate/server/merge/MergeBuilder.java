@@ -37,7 +37,7 @@ final class MergeBuilder implements AutoCloseable {
     this.inserter = inserter;
     this.reader = inserter.newReader();
     this.walk = new RevWalk(reader);
-    this.merger = new TreeMerger(inserter);
+    this.merger = new TreeMerger(reader, inserter);
     this.review = review;
     this.target = walk.parseCommit(targetId);
     this.head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
@@ -51,12 +51,7 @@ final class MergeBuilder implements AutoCloseable {
     if (hasUnreviewedParent()) {
       return merger.applyChange(head.getParent(0), head, target);
     }
-    ObjectId base = RevisionRanges.findMergeBase(reader, head, target);
-    if (base == null) {
-      throw new MergeConflictException(
-          "the review and its target have no common history", List.of());
-    }
-    return base.equals(target) ? head.getTree() : merger.mergeCommits(target, head);
+    return merger.mergeCommits(target, head);
   }
 
   /** Returns the files in which {@code treeId} differs from the target. */

@@ -89,7 +89,7 @@ public final class MergeExecutor {
     private final long projectId;
     private final MergeRequest request;
     private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    private String scope = "";
+    private String scope;
 
     /** The site that gave up {@link #scope} for this merge, or empty. */
     private String previousOwner;
@@ -98,7 +98,8 @@ public final class MergeExecutor {
       this.callerSite = callerSite;
       this.projectId = projectId;
       this.request = request;
-      this.previousOwner = request.getLeaseReleased() ? callerSite : "";
+      this.scope = request.getReleasedScope();
+      this.previousOwner = scope.isEmpty() ? "" : callerSite;
     }
 
     CommandResult run() {
@@ -115,11 +116,10 @@ public final class MergeExecutor {
         throws IOException {
       Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
       Review review = snapshot.reviews().getReview(request.getNumber());
-      scope = Reviews.getScope(review);
-      String owner = snapshot.reviews().getOwner(review);
-      if (earlier.isEmpty() && !owner.equals(federation.site())) {
+      if (earlier.isEmpty() && !snapshot.reviews().getOwner(review).equals(federation.site())) {
         requireMergeable(snapshot, review);
-        previousOwner = owner;
+        rememberOwner(snapshot, review);
+        // The recall crosses the link, so it must not hold the target's lock.
         federation.moveLease(projectId, scope, federation.site());
       }
       return earlier;
@@ -154,6 +154,7 @@ public final class MergeExecutor {
       }
       Review review = snapshot.reviews().getReview(request.getNumber());
       MergeCheck check = requireMergeable(snapshot, review);
+      rememberOwner(snapshot, review);
       ObjectId oldTip = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
           MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, oldTip)) {
@@ -211,6 +212,14 @@ public final class MergeExecutor {
       return check;
     }
 
+    private void rememberOwner(ReviewSnapshot snapshot, Review review) {
+      String owner = snapshot.reviews().getOwner(review);
+      if (!owner.equals(federation.site())) {
+        previousOwner = owner;
+        scope = Reviews.getScope(review);
+      }
+    }
+
     private boolean shouldDeleteSource(Review review) {
       MergeOptions options = request.getOptions();
       return (options.hasDeleteSourceBranch()
@@ -222,7 +231,7 @@ public final class MergeExecutor {
     }
 
     private void returnLease() {
-      if (previousOwner.isEmpty() || scope.isEmpty()) {
+      if (previousOwner.isEmpty()) {
         return;
       }
       try {

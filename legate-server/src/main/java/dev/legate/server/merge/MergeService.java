@@ -51,8 +51,7 @@ public final class MergeService {
    */
   public record StackResult(List<Review> merged, Optional<Refusal> failure) {}
 
-  /** Where a request goes, and the lease to send along with it. */
-  private record Plan(String targetOwner, MergeRequest request, String scope) {}
+  private record Plan(String targetOwner, MergeRequest request) {}
 
   public MergeService(
       ReviewStore store,
@@ -202,9 +201,11 @@ public final class MergeService {
       Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
       // A merge that looks blocked here still goes to the target's owner, which may know more
       // statuses, but it keeps the lease out of the way of a cut.
-      planned.setLeaseReleased(checker.checkMerge(snapshot, project, review).isMergeable());
+      if (checker.checkMerge(snapshot, project, review).isMergeable()) {
+        planned.setReleasedScope(Reviews.getScope(review));
+      }
     }
-    return Optional.of(new Plan(targetOwner, planned.build(), Reviews.getScope(review)));
+    return Optional.of(new Plan(targetOwner, planned.build()));
   }
 
   private void sendRequest(long projectId, Plan plan) {
@@ -212,8 +213,8 @@ public final class MergeService {
       executor.executeMerge(federation.site(), projectId, plan.request());
       return;
     }
-    if (plan.request().getLeaseReleased()) {
-      federation.moveLease(projectId, plan.scope(), plan.targetOwner());
+    if (!plan.request().getReleasedScope().isEmpty()) {
+      federation.moveLease(projectId, plan.request().getReleasedScope(), plan.targetOwner());
     }
     requireAccepted(
         federation.call(plan.targetOwner(), projectId, MergeExecutor.METHOD, plan.request()));

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Decides which votes of a review hold for its current revision. */
@@ -95,8 +96,9 @@ final class VoteCounter {
       return false;
     }
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
-        RevWalk walk = new RevWalk(snapshot.reader())) {
-      return new TreeMerger(scratch.inserter())
+        ObjectReader reader = scratch.newReader();
+        RevWalk walk = new RevWalk(reader)) {
+      return new TreeMerger(reader, scratch.inserter())
           .applyChange(approvedBase, pair.approved().head(), currentBase)
           .equals(walk.parseCommit(pair.current().head()).getTree());
     } catch (MergeConflictException e) {

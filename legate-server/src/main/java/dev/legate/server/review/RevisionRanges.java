@@ -13,7 +13,6 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.revwalk.filter.RevFilter;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the base of each revision on first use, which keeps history walks off the push path. */
 public final class RevisionRanges {
@@ -33,9 +32,8 @@ public final class RevisionRanges {
     CacheKey key = new CacheKey(revision.getHeadId(), revision.getTargetTipId());
     CommitRange range = cache.getIfPresent(key);
     if (range == null) {
-      range =
-          new CommitRange(
-              findMergeBase(reader, head, ObjectId.fromString(key.targetTipId())), head);
+      List<ObjectId> bases = listMergeBases(reader, head, ObjectId.fromString(key.targetTipId()));
+      range = new CommitRange(bases.isEmpty() ? null : bases.getFirst(), head);
       cache.put(key, range);
     }
     return range;
@@ -64,15 +62,17 @@ public final class RevisionRanges {
     }
   }
 
-  /** Returns null if the commits have no common history. */
-  public static @Nullable ObjectId findMergeBase(
-      ObjectReader reader, ObjectId head, ObjectId target) throws IOException {
+  /**
+   * Returns the best common ancestors: none for unrelated commits, several after criss-cross
+   * merges.
+   */
+  public static List<ObjectId> listMergeBases(ObjectReader reader, ObjectId head, ObjectId target)
+      throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       walk.setRevFilter(RevFilter.MERGE_BASE);
       walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
-      RevCommit base = walk.next();
-      return base == null ? null : base.copy();
+      return Lists.newArrayList(walk).stream().map(RevCommit::copy).toList();
     }
   }
 }

@@ -31,6 +31,7 @@ import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.treewalk.TreeWalk;
 
 /** Commits the suggestions in inline comments as the next revision of their review. */
 public final class SuggestionService {
@@ -105,21 +106,15 @@ public final class SuggestionService {
     try (RevWalk walk = new RevWalk(reader)) {
       head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
     }
-    ObjectId treeId = head.getTree();
+    TreeEditor tree = new TreeEditor(reader, inserter, head.getTree());
     for (Map.Entry<String, List<LineReplacement>> file :
         planReplacements(snapshot, review, comments).entrySet()) {
-      byte[] content =
-          TreeFiles.openBlob(reader, head, file.getKey())
-              .orElseThrow(
-                  () -> new RefusedException(Code.INVALID, file.getKey() + " is not a file"))
-              .getCachedBytes(DiffService.MAX_FILE_BYTES);
-      if (DiffService.isBinary(content)) {
-        throw new RefusedException(Code.INVALID, file.getKey() + " is a binary file");
-      }
-      ObjectId blobId =
-          inserter.insert(Constants.OBJ_BLOB, LineReplacement.applyAll(content, file.getValue()));
-      treeId = TreeFiles.replaceBlob(inserter, treeId, file.getKey(), blobId);
+      tree.putFile(
+          TreeEditor.toRawPath(file.getKey()),
+          editFile(reader, inserter, head, file.getKey(), file.getValue()));
     }
+    // Replacing existing files cannot collide with a directory.
+    ObjectId treeId = tree.writeTree(_ -> {});
     if (treeId.equals(head.getTree())) {
       throw new RefusedException(Code.INVALID, "the suggestions change nothing");
     }
@@ -137,6 +132,29 @@ public final class SuggestionService {
       commit.setMessage(formatMessage(access, review, comments, message));
     }
     return inserter.insert(commit);
+  }
+
+  private static TreeEditor.Entry editFile(
+      ObjectReader reader,
+      ObjectInserter inserter,
+      ObjectId commitId,
+      String path,
+      List<LineReplacement> replacements)
+      throws IOException {
+    TreeEditor.Entry file;
+    try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
+      file = walk == null ? TreeEditor.Entry.ABSENT : TreeEditor.Entry.read(walk, 0);
+    }
+    if (!file.isRegularFile()) {
+      throw new RefusedException(Code.INVALID, path + " is not a regular file");
+    }
+    byte[] content = reader.open(file.id()).getCachedBytes(DiffService.MAX_FILE_BYTES);
+    if (DiffService.isBinary(content)) {
+      throw new RefusedException(Code.INVALID, path + " is a binary file");
+    }
+    return new TreeEditor.Entry(
+        file.mode(),
+        inserter.insert(Constants.OBJ_BLOB, LineReplacement.applyAll(content, replacements)));
   }
 
   private Map<String, List<LineReplacement>> planReplacements(

@@ -4,22 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.server.diff.DiffService;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Optional;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.lib.TreeFormatter;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 import org.eclipse.jgit.treewalk.TreeWalk;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and replaces single files of a commit, touching only the trees on their paths. */
+/** Reads single files of a commit, touching only the trees on their paths. */
 public final class TreeFiles {
   private TreeFiles() {}
 
@@ -51,40 +47,7 @@ public final class TreeFiles {
     }
   }
 
-  /**
-   * Returns a copy of {@code treeId} in which the existing file at {@code path} is {@code blobId}.
-   */
-  static ObjectId replaceBlob(
-      ObjectInserter inserter, ObjectId treeId, String path, ObjectId blobId) throws IOException {
-    try (ObjectReader reader = inserter.newReader()) {
-      return replaceBlob(reader, inserter, treeId, path, blobId);
-    }
-  }
-
-  private static ObjectId replaceBlob(
-      ObjectReader reader, ObjectInserter inserter, ObjectId treeId, String path, ObjectId blobId)
-      throws IOException {
-    int slash = path.indexOf('/');
-    byte[] segment = (slash < 0 ? path : path.substring(0, slash)).getBytes(UTF_8);
-    TreeFormatter tree = new TreeFormatter();
-    for (CanonicalTreeParser entry = new CanonicalTreeParser(null, reader, treeId);
-        !entry.eof();
-        entry.next(1)) {
-      byte[] name = new byte[entry.getNameLength()];
-      entry.getName(name, 0);
-      ObjectId id = entry.getEntryObjectId();
-      if (Arrays.equals(name, segment)) {
-        id =
-            slash < 0
-                ? blobId
-                : replaceBlob(reader, inserter, id, path.substring(slash + 1), blobId);
-      }
-      tree.append(name, entry.getEntryFileMode(), id);
-    }
-    return inserter.insert(tree);
-  }
-
-  private static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
+  static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
       throws IOException {
     if (path.isEmpty() || path.endsWith("/")) {
       return null;
