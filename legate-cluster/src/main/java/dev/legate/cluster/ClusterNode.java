@@ -45,9 +45,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part of a site. */
 public final class ClusterNode implements SiteCluster, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ClusterNode.class);
+
   /** After this, a shard that is still waiting no longer keeps the node from serving the others. */
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -100,6 +104,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             new PeriodicTask("leader-duties", Duration.ofMillis(250), leaderDuties::advance),
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
+            new PeriodicTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
             new PeriodicTask("record-trimming", retention.getInterval(), retention::trimLogs),
             new PeriodicTask("object-pruning", retention.getInterval(), retention::pruneObjects));
   }
@@ -117,7 +122,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                   certified.toDnsName(),
                   settings.identity().toDnsName()));
     }
-    DataDirectoryOwner.claim(settings);
+    DataDirectory.claim(settings);
     ProjectView localCatalog =
         new ProjectView(
             store.openShard(METADATA_SHARD_ID).reader(), settings.site(), ProjectView.CATALOG_ID);
@@ -323,6 +328,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         && (placement.getTargetMembersCount() > 0
             || !placement.getMembersList().contains(nodeName())
             || shards.get(placement.getId()).isServing());
+  }
+
+  private void drainIfCorrupt() {
+    if (context.store().isDatabaseCorrupt() && !draining) {
+      logger.error("The database is corrupt. Restart this node to refill it from the others");
+      drain();
+    }
   }
 
   private void refreshLeaders() {

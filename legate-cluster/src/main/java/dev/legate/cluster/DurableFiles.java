@@ -25,7 +25,7 @@ public final class DurableFiles {
     }
   }
 
-  /** Renames within one directory. */
+  /** Renames atomically, and syncs the directory of {@code target}. */
   public static void move(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(getParent(target));

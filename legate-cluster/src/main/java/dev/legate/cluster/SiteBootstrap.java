@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** Creates a site. An empty data directory alone never does. */
 public final class SiteBootstrap {
-  private static final String TOPOLOGY_FILE = "founding-topology";
+  static final String TOPOLOGY_FILE = "founding-topology";
 
   private SiteBootstrap() {}
 

@@ -131,10 +131,7 @@ class RecoveryTest {
     for (String segmentPattern : List.of("log_\\d+-\\d+", "log_inprogress_.*")) {
       assertNodesRead("new", "b");
       site.stop("b");
-      Path segment = listSegments("b", segmentPattern).getLast();
-      byte[] content = Files.readAllBytes(segment);
-      content[20] ^= 1;
-      Files.write(segment, content);
+      flipBit(listSegments("b", segmentPattern).getLast());
       site.start("b");
       site.awaitReady("b");
       writeFiller(1);
@@ -169,6 +166,29 @@ class RecoveryTest {
     site.start("c");
 
     assertNodesRead("old", "c");
+  }
+
+  @Test
+  void corruptDatabaseIsSetAsideAndRefilled() throws IOException {
+    site.stop("c");
+    // Opening the store turns its write-ahead log into a table file.
+    site.openStore("c").close();
+    for (Path file :
+        Disk.listDirectory(site.getSettings("c").storeDirectory().resolve("database"))) {
+      if (file.toString().endsWith(".sst")) {
+        flipBit(file);
+      }
+    }
+    site.start("c");
+
+    assertNodesRead("old", "c");
+    assertThat(site.getDataDirectory("c")).isDirectoryContaining("glob:**/corrupt-*");
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[20] ^= 1;
+    Files.write(file, bytes);
   }
 
   private void writeOnlyToAAndBThenStop() {

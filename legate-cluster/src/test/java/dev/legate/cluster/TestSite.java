@@ -123,15 +123,21 @@ final class TestSite implements AutoCloseable {
   }
 
   NodeStore openStore(String node) throws IOException {
-    return NodeStore.open(
-        settings.get(node).storeDirectory(), StorageConfig.defaults(), new SimpleMeterRegistry());
+    return DataDirectory.openStore(
+        settings.get(node), StorageConfig.defaults(), new SimpleMeterRegistry());
   }
 
   void start(String... nodes) throws IOException {
     for (String node : nodes) {
       NodeStore store = openStore(node);
       MeterRegistry meters = new SimpleMeterRegistry();
-      ClusterNode cluster = ClusterNode.open(settings.get(node), config, store, meters);
+      ClusterNode cluster;
+      try {
+        cluster = ClusterNode.open(settings.get(node), config, store, meters);
+      } catch (IOException | RuntimeException e) {
+        store.close();
+        throw e;
+      }
       cluster.start();
       running.put(node, new RunningNode(cluster, store, meters));
     }

@@ -81,6 +81,11 @@ public final class NodeStore implements AutoCloseable {
     resources.disk().requireSpaceForUpload();
   }
 
+  /** Returns whether the database has failed a checksum, after which it cannot be opened again. */
+  public boolean isDatabaseCorrupt() {
+    return resources.database().isCorrupt();
+  }
+
   Maintenance getMaintenance() {
     return maintenance;
   }

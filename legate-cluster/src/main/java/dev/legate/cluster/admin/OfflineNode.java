@@ -1,7 +1,7 @@
 package dev.legate.cluster.admin;
 
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.DataDirectoryOwner;
+import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.Topology;
@@ -26,7 +26,7 @@ final class OfflineNode {
   private final NodeStore store;
 
   OfflineNode(NodeSettings settings, NodeStore store) throws IOException {
-    DataDirectoryOwner.claim(settings);
+    DataDirectory.claim(settings);
     this.settings = settings;
     this.store = store;
   }

@@ -24,7 +24,6 @@ public final class GroupDirectory {
   /** The lineage of a group that has never been restored or recovered by force. */
   public static final long FIRST_LINEAGE = 1;
 
-  private static final String PARENT_NAME = "raft";
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
   private static final String MEMBERS_FILE = "initial-members";
   private static final String LINEAGE_FILE = "lineage";
@@ -38,13 +37,18 @@ public final class GroupDirectory {
 
   public GroupDirectory(Path dataDirectory, int groupId) {
     this.groupId = groupId;
-    parent = dataDirectory.toAbsolutePath().resolve(PARENT_NAME);
+    parent = resolveParent(dataDirectory);
     root = parent.resolve("shard-" + groupId);
     temporary = parent.resolve("shard-" + groupId + ".tmp");
   }
 
+  /** Returns the directory that contains those of all groups. */
+  public static Path resolveParent(Path dataDirectory) {
+    return dataDirectory.toAbsolutePath().resolve("raft");
+  }
+
   public static List<Integer> listGroupIds(Path dataDirectory) throws IOException {
-    Path parent = dataDirectory.resolve(PARENT_NAME);
+    Path parent = resolveParent(dataDirectory);
     if (Files.notExists(parent)) {
       return List.of();
     }

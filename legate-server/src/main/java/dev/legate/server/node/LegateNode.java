@@ -2,9 +2,11 @@ package dev.legate.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
+import dev.legate.cluster.DataDirectory;
 import dev.legate.federation.FederationNode;
 import dev.legate.server.audit.AuditModule;
 import dev.legate.server.catalog.CatalogModule;
+import dev.legate.server.cluster.ClusterRoutes;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.GitModule;
@@ -80,8 +82,7 @@ public final class LegateNode implements AutoCloseable {
     Clock clock = Clock.systemUTC();
     PrometheusMeterRegistry meters = createMeterRegistry();
     NodeStore store =
-        closeOnStop(
-            NodeStore.open(config.dataDirectory().resolve("store"), config.storage(), meters));
+        closeOnStop(DataDirectory.openStore(config.toNodeSettings(), config.storage(), meters));
     ClusterNode cluster =
         closeOnStop(ClusterNode.open(config.toNodeSettings(), config.cluster(), store, meters));
     FederationNode federation =
@@ -109,6 +110,7 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), meters));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, clock));
 
+    new ClusterRoutes(cluster).register(routes);
     new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);

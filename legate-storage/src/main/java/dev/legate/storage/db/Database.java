@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.KeyValueWriter;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.storage.io.CorruptDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
@@ -63,9 +65,15 @@ public final class Database implements AutoCloseable {
   /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
   private final StampedLock openLock = new StampedLock();
 
+  /** Outlives the process, because opening the database does not read every block. */
+  private final Path corruptionMarker;
+
+  private volatile boolean corrupt;
   private volatile boolean closed;
 
+  /** Throws {@link CorruptDataException} if the database is, or has been found, corrupt. */
   public Database(Path directory, long cacheBytes) throws IOException {
+    corruptionMarker = directory.resolve("CORRUPT");
     RocksDB.loadLibrary();
     var cache = track(new LRUCache(cacheBytes));
     DBOptions options =
@@ -99,12 +107,26 @@ public final class Database implements AutoCloseable {
                   options, Files.createDirectories(directory).toString(), descriptors, families));
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
+      if (isCorruption(e)) {
+        throw new CorruptDataException(
+            "The database in %s is corrupt: %s", directory, e.getStatus().getState());
+      }
       throw new IOException(
           "Cannot open the database in %s: %s".formatted(directory, e.getMessage()), e);
     }
     families.forEach(resources::push);
     writeOptions = track(new WriteOptions());
     latest = new View(track(new ReadOptions()));
+    if (Files.exists(corruptionMarker)) {
+      close();
+      throw new CorruptDataException(
+          "The database in %s is corrupt: %s", directory, Files.readString(corruptionMarker));
+    }
+  }
+
+  /** Returns whether a checksum has failed since the database was opened. */
+  public boolean isCorrupt() {
+    return corrupt;
   }
 
   /** Returns a view in which each read sees the latest write. */
@@ -198,7 +220,19 @@ public final class Database implements AutoCloseable {
         });
   }
 
-  private static UncheckedIOException wrapFailure(RocksDBException cause) {
+  private static boolean isCorruption(RocksDBException failure) {
+    return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  private UncheckedIOException wrapFailure(RocksDBException cause) {
+    if (isCorruption(cause) && !corrupt) {
+      corrupt = true;
+      try {
+        Files.writeString(corruptionMarker, String.valueOf(cause.getMessage()));
+      } catch (IOException e) {
+        cause.addSuppressed(e);
+      }
+    }
     return new UncheckedIOException(
         new IOException("Database failure: " + cause.getMessage(), cause));
   }
