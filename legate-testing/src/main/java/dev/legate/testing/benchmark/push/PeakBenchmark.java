@@ -1,0 +1,265 @@
+package dev.legate.testing.benchmark.push;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.Latencies;
+import dev.legate.testing.benchmark.OpenLoop;
+import dev.legate.testing.benchmark.Parallel;
+import dev.legate.testing.benchmark.ProcessUsage;
+import dev.legate.testing.benchmark.server.GitServer;
+import dev.legate.testing.benchmark.server.LegateServer;
+import dev.legate.testing.benchmark.server.ServerOptions;
+import dev.legate.testing.benchmark.workload.Dataset;
+import dev.legate.testing.benchmark.workload.Remote;
+import dev.legate.testing.benchmark.workload.SourceCommit;
+import dev.legate.testing.benchmark.workload.SyntheticProject;
+import dev.legate.testing.benchmark.workload.WorkingCopy;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs ten times the customer's load on its number of projects. */
+@Command(
+    name = "peak",
+    description =
+        "Times stock Git pushes at the replica while both sites take pushes, five fetches and a comment for each push; then memory and a node's restart.")
+public final class PeakBenchmark implements Callable<Integer> {
+  private static final int FETCHES_PER_PUSH = 5;
+  private static final int REVIEW_COUNT = 100;
+  private static final int DEVELOPER_COUNT = 8;
+  private static final int FIRST_DEVELOPER_PROJECT = 21;
+  private static final int STOCK_PUSH_RATE = 10;
+
+  /** What else happens during a phase. */
+  enum Disturbance {
+    NONE,
+    /** 64 clients clone the monorepo without pause. */
+    CLONE_STORM,
+    /** One user pushes from 200 connections without pause. */
+    FLOOD
+  }
+
+  @Mixin private final ServerOptions options = new ServerOptions();
+
+  @Option(names = "--projects", description = "At least 100.")
+  private int projectCount = 14_000;
+
+  @Option(names = "--monorepo-files", description = "Files of the largest project.")
+  private int monorepoFileCount = 50_000;
+
+  @Option(names = "--rate", description = "Background pushes a second at each site.")
+  private int pushRate = 70;
+
+  @Option(names = "--duration", defaultValue = "60s", description = "Time of each phase.")
+  private Duration duration = Duration.ZERO;
+
+  @Option(names = "--phases", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private List<Disturbance> phases =
+      List.of(Disturbance.NONE, Disturbance.NONE, Disturbance.CLONE_STORM, Disturbance.FLOOD);
+
+  @Override
+  public Integer call() throws IOException {
+    options.confineClients();
+    try (Closer closer = Closer.create()) {
+      LegateServer server = closer.register(new LegateServer(options));
+      Dataset replica = server.createDataset("project", projectCount, monorepoFileCount);
+      Dataset primary = replica.addSite(server.cluster().primary().name(), server::toPrimary);
+      List<Developer> developers =
+          Parallel.map(
+              DEVELOPER_COUNT, index -> createDeveloper(replica, FIRST_DEVELOPER_PROJECT + index));
+      developers.forEach(developer -> closer.register(developer.workingCopy()));
+      List<SiteLoad> loads =
+          List.of(new SiteLoad("replica", replica), new SiteLoad("primary", primary));
+      for (Disturbance disturbance : phases) {
+        System.out.println("Disturbance: " + disturbance);
+        ProcessUsage before = ProcessUsage.read(server.listProcesses());
+        runPhase(loads, developers, disturbance, replica);
+        printUsage(server, before);
+      }
+      server.verify(replica);
+      server.verify(primary);
+      measureRestart(server.cluster());
+    }
+    return 0;
+  }
+
+  private void runPhase(
+      List<SiteLoad> loads, List<Developer> developers, Disturbance disturbance, Dataset replica) {
+    Map<String, CompletableFuture<Latencies>> results = new LinkedHashMap<>();
+    loads.forEach(load -> load.start(results));
+    SyntheticProject monorepo = replica.getProject(0);
+    switch (disturbance) {
+      case NONE -> {}
+      case CLONE_STORM ->
+          results.put(
+              "clone",
+              startClosedLoop(
+                  64,
+                  () ->
+                      monorepo
+                          .remote()
+                          .createClient()
+                          .fetch(List.of(replica.getMainTip(0).id()), List.of())));
+      case FLOOD ->
+          results.put("flooding push", startClosedLoop(200, () -> monorepo.pushCommit(0)));
+    }
+    Map<Integer, Latencies> stockPushesBySize = new ConcurrentSkipListMap<>();
+    AtomicInteger pushCount = new AtomicInteger();
+    OpenLoop.run(
+        STOCK_PUSH_RATE,
+        duration,
+        () -> {
+          int binaryBytes = drawBinaryBytes();
+          developers
+              .get(pushCount.getAndIncrement() % developers.size())
+              .commitAndPush(
+                  binaryBytes,
+                  stockPushesBySize.computeIfAbsent(binaryBytes, _ -> new Latencies()));
+        });
+    stockPushesBySize.forEach((size, latencies) ->
+        printResult("stock push, " + (size == 0 ? "small" : size / 1000 + " KB"), latencies));
+    results.forEach((name, latencies) -> printResult(name, latencies.join()));
+  }
+
+  private CompletableFuture<Latencies> startClosedLoop(
+      int clientCount, Latencies.Operation operation) {
+    Latencies latencies = new Latencies();
+    long endNanos = System.nanoTime() + duration.toNanos();
+    Runnable client =
+        () -> {
+          while (System.nanoTime() - endNanos < 0) {
+            latencies.measure(operation);
+          }
+        };
+    return CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(client, Thread.ofPlatform()::start))
+                .limit(clientCount)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> latencies);
+  }
+
+  private Developer createDeveloper(Dataset dataset, int projectIndex) throws IOException {
+    Remote remote = dataset.getProject(projectIndex).remote();
+    return new Developer(
+        remote,
+        WorkingCopy.clone(
+            options.createDirectory("client"), remote, dataset.getMainTip(projectIndex)));
+  }
+
+  private void printUsage(LegateServer server, ProcessUsage before) {
+    Duration cpuTime = ProcessUsage.read(server.listProcesses()).cpuTime().minus(before.cpuTime());
+    List<Long> residentMebibytes =
+        server.cluster().sites().stream()
+            .flatMap(site -> server.listProcesses(site).stream())
+            .map(process -> ProcessUsage.read(List.of(process)).residentBytes() >> 20)
+            .toList();
+    System.out.printf(
+        "  replica CPU %.1f cores; RSS of each node in MiB %s%n",
+        (double) cpuTime.toMillis() / duration.toMillis(), residentMebibytes);
+  }
+
+  private static void measureRestart(TestCluster cluster) {
+    for (TestNode node : cluster.replica().nodes()) {
+      cluster.process(node).kill();
+      Stopwatch restart = Stopwatch.createStarted();
+      cluster.startNode(node);
+      cluster.awaitReady(node);
+      System.out.printf("%s is ready %s after SIGKILL%n", node.name(), restart);
+    }
+  }
+
+  private static void printResult(String name, Latencies latencies) {
+    System.out.printf("  %-22s %s%n", name, latencies);
+  }
+
+  /** Of all pushes, 2.7% add 100 KB, 0.27% add 1 MB and 0.03% add 10 MB. */
+  private static int drawBinaryBytes() {
+    int draw = ThreadLocalRandom.current().nextInt(10_000);
+    return draw >= 300 ? 0 : draw >= 30 ? 100_000 : draw >= 3 ? 1_000_000 : 10_000_000;
+  }
+
+  private record Developer(Remote remote, WorkingCopy workingCopy) {
+    /** Counts the wait for this developer's previous push, but not the time to commit. */
+    void commitAndPush(int binaryBytes, Latencies latencies) throws IOException {
+      Stopwatch queued = Stopwatch.createStarted();
+      synchronized (this) {
+        long queuedNanos = queued.elapsed().toNanos();
+        workingCopy.commit(binaryBytes);
+        latencies.measureFrom(
+            System.nanoTime() - queuedNanos,
+            () -> workingCopy.push(remote, "refs/heads/" + GitServer.SITE + "/work"));
+      }
+    }
+  }
+
+  /** The background traffic of one site. */
+  private final class SiteLoad {
+    private final String name;
+    private final Dataset dataset;
+    private final List<Latencies.Operation> commenters;
+
+    SiteLoad(String name, Dataset dataset) {
+      this.name = name;
+      this.dataset = dataset;
+      commenters = Parallel.map(REVIEW_COUNT, this::createCommenter);
+    }
+
+    void start(Map<String, CompletableFuture<Latencies>> results) {
+      results.put(
+          name + " push",
+          OpenLoop.start(
+              pushRate, duration, () -> dataset.drawProject().pushCommit(drawBinaryBytes())));
+      results.put(
+          name + " fetch",
+          OpenLoop.start(
+              FETCHES_PER_PUSH * pushRate, duration, () -> dataset.drawProject().fetchCommit()));
+      results.put(
+          name + " comment",
+          OpenLoop.start(
+              pushRate,
+              duration,
+              () -> commenters.get(ThreadLocalRandom.current().nextInt(commenters.size())).run()));
+    }
+
+    /** Opens a review, and returns an operation that comments on it. */
+    private Latencies.Operation createCommenter(int projectIndex) throws IOException {
+      Remote remote = dataset.getProject(projectIndex).remote();
+      PackBuilder pack = new PackBuilder();
+      SourceCommit commit =
+          dataset
+              .getMainTip(projectIndex)
+              .createChild(pack, 0, "Propose a change", ThreadLocalRandom.current());
+      int number =
+          remote
+              .createClient()
+              .push(RefCommand.create("refs/for/main/" + name, commit.id()), pack.build())
+              .requireAcknowledged()
+              .reviewNumbers()
+              .getFirst();
+      URI url = remote.chooseUrl();
+      RestClient api =
+          new RestClient(URI.create("http://" + url.getAuthority()), remote.user().token());
+      String path =
+          "/api/v3/repos" + url.getPath().replace(".git", "/issues/" + number + "/comments");
+      return () ->
+          api.post(path, Map.of("body", "Please add a test for case " + System.nanoTime()));
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.legate.testing.git;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site with more nodes than replicas of a shard, so that some requests are proxied. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class NodeLifecycleTest {
+  private static final int HEAP_MEBIBYTES = 160;
+
+  @AutoClose
+  private final TestCluster cluster =
+      TestCluster.builder()
+          .sites("frankfurt")
+          .nodesPerSite(4)
+          .jvmOptions("-Xmx" + HEAP_MEBIBYTES + "m")
+          .start();
+
+  private final TestUser user = cluster.createUser("jonas");
+
+  @Test
+  void everyNodeServesEveryProject(@TempDir Path directory) {
+    TestProject project = cluster.createProject(user);
+    StockGit git =
+        StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(user, project));
+
+    for (TestNode node : cluster.nodes()) {
+      String commitId = git.commitFile("a 100%.bin", createRandomBytes(2 << 20), "Replace a file");
+      git.run("push", node.remoteUrl(user, project), "main");
+
+      assertThat(
+              StockGit.clone(directory.resolve(node.name()), node.remoteUrl(user, project))
+                  .resolveRevision("HEAD"))
+          .isEqualTo(commitId);
+      JsonNode commit = node.api(user).get(project.apiPath("/commits?path=a%20100%25.bin")).path(0);
+      assertThat(commit.path("sha").asText()).isEqualTo(commitId);
+    }
+  }
+
+  @Test
+  void acceptsAndServesAPackLargerThanTheHeap(@TempDir Path directory) {
+    String url = cluster.primary().remoteUrl(user, cluster.createProject(user));
+    StockGit git = StockGit.init(directory.resolve("work"), url);
+    git.run("config", "core.compression", "0");
+    String commitId =
+        git.commitFile(
+            "large.bin", createRandomBytes((HEAP_MEBIBYTES + 16) << 20), "Add a large file");
+
+    git.run("push", "origin", "main");
+
+    assertThat(StockGit.clone(directory.resolve("clone"), url).resolveRevision("HEAD"))
+        .isEqualTo(commitId);
+  }
+
+  @Test
+  void rollingRestartFailsNoRequest(@TempDir Path directory) {
+    AtomicBoolean restarting = new AtomicBoolean(true);
+    List<CompletableFuture<Void>> developers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      StockGit git =
+          StockGit.init(
+              directory.resolve("work-" + i),
+              cluster.primary().remoteUrl(user, cluster.createProject(user)));
+      developers.add(
+          CompletableFuture.runAsync(
+              () -> pushAndReadWhile(restarting, git), Thread.ofPlatform()::start));
+    }
+
+    try {
+      for (TestNode node : cluster.nodes()) {
+        cluster.process(node).stop();
+        cluster.startNode(node);
+        cluster.awaitReady(node);
+      }
+    } finally {
+      restarting.set(false);
+    }
+
+    assertThat(developers)
+        .allSatisfy(developer -> assertThat(developer).succeedsWithin(TestCluster.TIMEOUT));
+  }
+
+  @Test
+  void metricsNeedAnAdministratorAndLogsHoldNoToken() {
+    TestNode node = cluster.primary().node(0);
+
+    assertThat(node.anonymousApi().send("GET", "/healthz", null).status()).isEqualTo(200);
+    assertThat(node.anonymousApi().send("GET", "/metrics", null).status()).isEqualTo(401);
+    RestResponse refused =
+        node.api(user).send("GET", "/metrics?access_token=" + user.token(), null);
+    assertThat(refused.status()).isEqualTo(403);
+    assertThat(node.api(cluster.admin()).send("GET", "/metrics", null).body())
+        .contains("route=\"/metrics\",status=\"403\"");
+    assertThat(cluster.process(node).getLogFile())
+        .content()
+        .contains("request=" + refused.headers().firstValue("X-Request-Id").orElseThrow())
+        .doesNotContain(user.token(), cluster.admin().token());
+  }
+
+  private static void pushAndReadWhile(AtomicBoolean condition, StockGit git) {
+    for (int version = 0; condition.get(); version++) {
+      String commitId = git.commitFile("file", "Version " + version, "Change the file");
+      git.run("push", "origin", "main");
+      assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/main", commitId);
+    }
+  }
+
+  private static byte[] createRandomBytes(int count) {
+    byte[] bytes = new byte[count];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    return bytes;
+  }
+}
