@@ -46,6 +46,16 @@ public final class ReviewFeed {
     append(project, 0);
   }
 
+  /** Replaces a project's rows with one, which tells an index to drop the project. */
+  static void removeProject(MutableTables project) {
+    MutableTables shard = project.withProject(ShardView.SHARD_TABLES_ID);
+    List<Long> positions = project.list(POSITIONS, Key.EMPTY);
+    positions.forEach(position -> shard.delete(ENTRIES, Key.of(position)));
+    if (!positions.isEmpty()) {
+      appendProject(project);
+    }
+  }
+
   static void append(MutableTables project, int number) {
     MutableTables shard = project.withProject(ShardView.SHARD_TABLES_ID);
     long position = shard.find(LAST_POSITION, Key.EMPTY).orElse(0L) + 1;

@@ -3,6 +3,9 @@ package dev.legate.core.review;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.CommitStatus;
@@ -73,6 +76,14 @@ public final class ReviewStateMachine {
   /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
   public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
     new ReviewRescue(context, record.getOrigin()).rescueChange(change);
+  }
+
+  /** Removes a project that is being purged from the shard-wide indexes. */
+  public static void purgeProject(MutableTables project) {
+    ReviewFeed.removeProject(project);
+    project
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .delete(ReviewTables.AUTO_MERGE_PROJECTS, Key.of(project.projectId()));
   }
 
   public static void apply(ChangeContext context, ReviewChange change) {

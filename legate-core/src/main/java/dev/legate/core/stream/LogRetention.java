@@ -12,6 +12,7 @@ import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.review.ReviewStateMachine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class LogRetention {
     MutableTables tables = new MutableTables(buffer, projectId);
     if (new ProjectView(tables, site).exists()) {
       removeFromShardIndexes(tables, site);
+      ReviewStateMachine.purgeProject(tables);
       // From here on the project does not exist, however many of its keys remain.
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
     }

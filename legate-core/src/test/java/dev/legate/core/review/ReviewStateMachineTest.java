@@ -329,6 +329,26 @@ class ReviewStateMachineTest {
         .containsExactly(second, first);
   }
 
+  @Test
+  void purgingAProjectRemovesItsReviewsFromTheShardIndexes() {
+    int number = openReview();
+    bangalore.accept(
+        buildCommand(
+            ASHA,
+            number,
+            command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance())));
+    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    exchangeRecords();
+    exchangeRecords();
+
+    bangalore.accept(Command.newBuilder().setPurgeProject(true));
+
+    assertThat(ReviewView.listAutoMergeProjects(bangalore.store)).isEmpty();
+    assertThat(new ReviewFeed(bangalore.store).listAfter(0, 10))
+        .extracting(ReviewFeedEntry::getNumber)
+        .containsExactly(0);
+  }
+
   private int openReview() {
     return bangalore.accept(buildBranchPush(bangalore, BRANCH, 2)).getReviews(0).getNumber();
   }

@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
@@ -34,7 +35,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +60,8 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final MergeService merges;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask poller =
+      new PeriodicTask("auto-merge-poller", POLL_INTERVAL, this::pollShards);
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("auto-merge").factory());
 
@@ -79,28 +81,14 @@ public final class AutoMergeWorker implements AutoCloseable {
   }
 
   public void start() {
-    executor.execute(this::pollUntilClosed);
+    poller.start();
   }
 
   @Override
   public void close() {
+    poller.close();
     executor.shutdownNow();
     executor.close();
-  }
-
-  private void pollUntilClosed() {
-    while (!executor.isShutdown()) {
-      try {
-        Thread.sleep(POLL_INTERVAL);
-        pollShards();
-      } catch (InterruptedException e) {
-        return;
-      } catch (RefusedException | RejectedExecutionException e) {
-        logger.debug("Cannot list the requests to merge when ready", e);
-      } catch (RuntimeException e) {
-        logger.warn("Listing the requests to merge when ready failed", e);
-      }
-    }
   }
 
   private void pollShards() {

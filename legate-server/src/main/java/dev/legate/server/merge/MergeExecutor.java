@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -88,7 +89,7 @@ public final class MergeExecutor {
     private final String callerSite;
     private final long projectId;
     private final MergeRequest request;
-    private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    private final Deadline deadline = Deadline.after(TIMEOUT);
     private String scope;
 
     /** The site that gave up {@link #scope} for this merge, or empty. */
@@ -127,15 +128,14 @@ public final class MergeExecutor {
 
     private CommandResult mergeUnderLock() {
       Lock lock = targetLocks.get(new Target(projectId, request.getTargetBranch()));
-      if (Uninterruptibles.tryLockUninterruptibly(
-          lock, Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+      if (Uninterruptibles.tryLockUninterruptibly(lock, deadline.getRemaining())) {
         try {
           do {
             Optional<CommandResult> result = store.read(projectId, this::attemptMerge);
             if (result.isPresent()) {
               return result.get();
             }
-          } while (System.nanoTime() - deadlineNanos < 0);
+          } while (!deadline.isExpired());
         } finally {
           lock.unlock();
         }

@@ -2,6 +2,7 @@ package dev.legate.server.search;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewFeedEntry;
 import dev.legate.core.review.ReviewFeed;
@@ -67,14 +68,14 @@ final class SearchIndex implements AutoCloseable {
 
   /** Indexes all changes in {@code shard}, and returns false if {@code timeout} passes first. */
   boolean catchUp(int shardId, ShardHandle shard, Duration timeout) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Deadline deadline = Deadline.after(timeout);
     ReviewFeed feed = new ReviewFeed(shard.reader());
     long lastPosition = feed.getLastPosition();
     Lock lock = shardLocks.computeIfAbsent(shardId, _ -> new ReentrantLock());
     while (getPosition(shardId) < lastPosition) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0
-          || !Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofNanos(remainingNanos))) {
+
+      if (deadline.isExpired()
+          || !Uninterruptibles.tryLockUninterruptibly(lock, deadline.getRemaining())) {
         return false;
       }
       try {
@@ -140,6 +141,9 @@ final class SearchIndex implements AutoCloseable {
     long projectId = view.project().projectId();
     if (number == 0) {
       writer.deleteDocuments(ReviewDocuments.createProjectTerm(projectId));
+    }
+    if (!view.project().exists()) {
+      return;
     }
     for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {
       Optional<Review> review = view.findReview(changedNumber);

@@ -29,9 +29,12 @@ public final class SearchIndexer implements AutoCloseable {
 
   private final Path directory;
   private final SiteCluster cluster;
+
+  /** Stops without an interrupt, which would close the files that Lucene is writing. */
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("search-indexer").factory());
+
   private @Nullable SearchIndex index;
   private boolean discarded;
 
