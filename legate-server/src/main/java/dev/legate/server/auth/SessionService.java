@@ -1,13 +1,11 @@
 package dev.legate.server.auth;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.site.Messages;
 import dev.legate.server.auth.proto.StoredSession;
-import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,16 +149,8 @@ public final class SessionService {
         .local()
         .find(key)
         .or(() -> catalog.syncLocal().find(key))
-        .map(SessionService::parseSession)
+        .map(value -> Messages.parse(StoredSession.parser(), value))
         .filter(session -> session.getExpiresAtMillis() > clock.millis());
-  }
-
-  private static StoredSession parseSession(ByteString value) {
-    try {
-      return StoredSession.parseFrom(value);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Corrupt session", e);
-    }
   }
 
   private static String formatKey(String prefix, String secret) {

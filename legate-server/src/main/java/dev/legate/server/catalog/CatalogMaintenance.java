@@ -1,9 +1,10 @@
 package dev.legate.server.catalog;
 
 import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.AccessToken;
@@ -30,8 +31,7 @@ final class CatalogMaintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(CatalogMaintenance.class);
 
   private static final Pattern TOKEN = Pattern.compile("[!-~]{32,}");
-  private static final Duration BOOTSTRAP_INTERVAL = Duration.ofMillis(100);
-  private static final Duration CLOSING_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final Duration MAX_PURGE_INTERVAL = Duration.ofMinutes(10);
 
   private final Catalog catalog;
@@ -40,8 +40,8 @@ final class CatalogMaintenance implements AutoCloseable {
   private final ProjectCloser closer;
   private final CatalogConfig config;
   private final Clock clock;
-  private final Thread thread;
-  private long nextPurgeNanos = System.nanoTime();
+  private final PeriodicTask task;
+  private Deadline nextPurge = Deadline.after(Duration.ZERO);
 
   CatalogMaintenance(
       Catalog catalog,
@@ -56,52 +56,33 @@ final class CatalogMaintenance implements AutoCloseable {
     this.closer = closer;
     this.config = config;
     this.clock = clock;
-    this.thread =
-        Thread.ofVirtual().name("catalog-maintenance").unstarted(this::runUntilInterrupted);
+    this.task = new PeriodicTask("catalog-maintenance", INTERVAL, this::runOnce);
   }
 
   void start() {
-    thread.start();
+    task.start();
   }
 
   @Override
   public void close() {
-    thread.interrupt();
-    Uninterruptibles.joinUninterruptibly(thread, CLOSING_INTERVAL);
+    task.close();
   }
 
-  private void runUntilInterrupted() {
-    try {
-      while (true) {
-        Thread.sleep(runOnce());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  private void runOnce() throws IOException {
+    if (!cluster.isReady() || !cluster.catalog().exists()) {
+      return;
     }
-  }
-
-  /** Returns the delay until the next run. */
-  private Duration runOnce() {
-    try {
-      if (!cluster.isReady() || !cluster.catalog().exists()) {
-        return BOOTSTRAP_INTERVAL;
-      }
-      if (federation.isPrimary() && config.firstAdmin() != null && catalog.view().isEmpty()) {
-        createFirstAdmin(config.firstAdmin());
-      }
-      if (isCoordinator()) {
-        closer.resumeClosings();
-      }
-      if (System.nanoTime() - nextPurgeNanos >= 0) {
-        nextPurgeNanos =
-            System.nanoTime()
-                + Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL).toNanos();
-        catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
-      }
-    } catch (IOException | RuntimeException e) {
-      logger.warn("Catalog maintenance failed and will be retried: {}", e.toString());
+    if (federation.isPrimary() && config.firstAdmin() != null && catalog.view().isEmpty()) {
+      createFirstAdmin(config.firstAdmin());
     }
-    return CLOSING_INTERVAL;
+    if (isCoordinator() && federation.sites().stream().allMatch(federation::isConnected)) {
+      closer.resumeClosings();
+    }
+    if (nextPurge.isExpired()) {
+      nextPurge =
+          Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));
+      catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
+    }
   }
 
   private boolean isCoordinator() {

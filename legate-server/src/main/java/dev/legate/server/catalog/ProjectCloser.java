@@ -8,6 +8,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
@@ -49,10 +50,10 @@ final class ProjectCloser {
 
   /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
   Project awaitClosed(Project project) {
-    long deadlineNanos = System.nanoTime() + AWAIT_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(AWAIT_TIMEOUT);
     while (!requestAdvance(project)
         && federation.sites().stream().allMatch(federation::isConnected)
-        && System.nanoTime() - deadlineNanos < 0) {
+        && !deadline.isExpired()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
     return catalog.syncView().requireProject(project.getId());

@@ -65,7 +65,7 @@ final class ProjectListRoutes {
     matches.stream()
         .skip(page.offset())
         .limit(page.size())
-        .map(json::renderProject)
+        .map(project -> json.renderProject(project).put("score", 1))
         .forEach(result.putArray("items")::add);
     // The first call sets the Link header; the second replaces its body.
     request.respondSlice(List.of(), page.offset() + page.size() < matches.size());

@@ -83,8 +83,8 @@ final class RefRoutes {
 
   private void createRef(RepositoryRequest request) throws IOException {
     RefBody body = request.context().readBody(RefBody.class);
-    ObjectId id = requireObject(request, body);
     String name = nullToEmpty(body.ref());
+    ObjectId id = requireTarget(request, name, body);
     writer.updateRef(
         request,
         RefUpdate.newBuilder().setName(name).setNewId(id.name()),
@@ -94,7 +94,7 @@ final class RefRoutes {
 
   private void updateRef(RepositoryRequest request) throws IOException {
     RefBody body = request.context().readBody(RefBody.class);
-    ObjectId id = requireObject(request, body);
+    ObjectId id = requireTarget(request, getName(request), body);
     RefState ref = requireRef(request);
     if (RefWriter.findEarlierChange(request).isEmpty() && !ref.getObjectId().equals(id.name())) {
       boolean fastForward = isAncestor(request, ObjectId.fromString(ref.getObjectId()), id);
@@ -199,10 +199,14 @@ final class RefRoutes {
     }
   }
 
-  private static ObjectId requireObject(RepositoryRequest request, RefBody body) {
+  private static ObjectId requireTarget(RepositoryRequest request, String name, RefBody body) {
     String sha = nullToEmpty(body.sha());
-    if (request.findObjectType(sha).isEmpty()) {
-      throw HttpError.invalid("sha names no object of the repository: " + sha);
+    int type =
+        request
+            .findObjectType(sha)
+            .orElseThrow(() -> HttpError.invalid("sha names no object of the repository: " + sha));
+    if (RefNames.isBranch(name) && type != Constants.OBJ_COMMIT) {
+      throw HttpError.invalid("sha of a branch must name a commit: " + sha);
     }
     return ObjectId.fromString(sha);
   }

@@ -1,7 +1,6 @@
 package dev.legate.server.webhook;
 
 import static dev.legate.server.webhook.LocalEntries.deleteKey;
-import static dev.legate.server.webhook.LocalEntries.parseValue;
 import static dev.legate.server.webhook.LocalEntries.putValue;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
+import dev.legate.federation.site.Messages;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
@@ -37,7 +37,7 @@ final class DeliveryQueue {
   }
 
   DeliveryCursor getCursor() {
-    return parseValue(
+    return Messages.parse(
         DeliveryCursor.parser(), project.local().find(prefix + "cursor").orElse(ByteString.EMPTY));
   }
 
@@ -59,14 +59,14 @@ final class DeliveryQueue {
         .find(formatDeliveryKey(id))
         .map(value ->
             new Entry(
-                parseValue(Delivery.parser(), value),
+                Messages.parse(Delivery.parser(), value),
                 project.local().find(formatPayloadKey(id)).orElseThrow()));
   }
 
   /** Returns the pending and the retained completed deliveries, newest first. */
   List<Delivery> listDeliveries() {
     return project.local().list(prefix + "delivery/").values().stream()
-        .map(value -> parseValue(Delivery.parser(), value))
+        .map(value -> Messages.parse(Delivery.parser(), value))
         .toList()
         .reversed();
   }

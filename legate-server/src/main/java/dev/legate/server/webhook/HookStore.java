@@ -7,6 +7,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.federation.site.Messages;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Webhook;
 import java.util.HexFormat;
@@ -93,7 +94,7 @@ final class HookStore {
 
   private static List<Webhook> readHooks(LocalView local, String prefix) {
     return local.list(prefix).values().stream()
-        .map(value -> LocalEntries.parseValue(Webhook.parser(), value))
+        .map(value -> Messages.parse(Webhook.parser(), value))
         .toList();
   }
 }

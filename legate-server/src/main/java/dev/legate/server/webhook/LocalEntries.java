@@ -1,11 +1,8 @@
 package dev.legate.server.webhook;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.legate.core.LocalView;
 import dev.legate.core.proto.LocalMutation;
-import java.io.UncheckedIOException;
 
 /** Encodes site-local entries. */
 final class LocalEntries {
@@ -33,13 +30,5 @@ final class LocalEntries {
     return putValue(key, encodeCounter(current + 1))
         .setExpectedValue(encodeCounter(current))
         .build();
-  }
-
-  static <T> T parseValue(Parser<T> parser, ByteString value) {
-    try {
-      return parser.parseFrom(value);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Corrupt webhook entry", e);
-    }
   }
 }

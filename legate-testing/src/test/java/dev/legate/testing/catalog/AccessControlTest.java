@@ -1,0 +1,265 @@
+package dev.legate.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AccessControlTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestSite primary = cluster.primary();
+  private final TestSite replica = cluster.replica();
+  private final RestClient admin = primary.api(cluster.admin());
+  private final TestUser alice = cluster.createUser("alice");
+  private final TestUser bob = cluster.createUser("bob");
+
+  @TempDir Path directory;
+
+  @Test
+  void acceptsNewTokenProjectAndGrantAtOnceOnEveryNode() {
+    cluster.setRoundTripTime(Duration.ofMillis(190));
+    for (TestNode node : cluster.nodes()) {
+      TestProject project = new TestProject(alice.login(), node.name());
+      TestUser renewed = createToken(alice, "repo");
+      assertThat(getStatus(node, renewed, "/api/v3/user")).isEqualTo(200);
+
+      primary.api(alice).post("/api/v3/user/repos", Map.of("name", project.name()));
+      assertThat(getStatus(node, alice, project.apiPath(""))).isEqualTo(200);
+
+      primary.api(alice).put(project.apiPath("/collaborators/" + bob.login()), null);
+      assertThat(getStatus(node, bob, project.apiPath(""))).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void rejectsRevokedAndExpiredTokensEverywhere() {
+    JsonNode revoked = replica.api(alice).post("/api/v3/authorizations", null);
+    JsonNode expiring =
+        primary
+            .api(alice)
+            .post(
+                "/api/v3/authorizations",
+                Map.of("expires_at", Instant.now().plusSeconds(5).toString()));
+    replica.api(alice).delete("/api/v3/authorizations/" + revoked.path("id"));
+
+    for (JsonNode token : List.of(revoked, expiring)) {
+      TestUser holder = new TestUser(alice.login(), token.path("token").asText());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(cluster.nodes())
+                  .allMatch(node -> getStatus(node, holder, "/api/v3/user") == 401));
+    }
+    assertThat(primary.api(alice).get("/api/v3/authorizations").toString()).doesNotContain("lgt_");
+  }
+
+  @Test
+  void confinesTokenToItsScopes() {
+    TestProject project = cluster.createProject(alice);
+    TestUser reader = createToken(alice, "read:repo", "user");
+    StockGit git = StockGit.clone(directory, primary.remoteUrl(reader, project));
+    git.commitFile("a.txt", "a", "Add a");
+
+    assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/topic").output())
+        .contains("lacks the scope repo");
+    assertThat(
+            primary
+                .api(reader)
+                .send("POST", "/api/v3/authorizations", Map.of("scopes", List.of("repo")))
+                .status())
+        .isEqualTo(403);
+    assertThat(getStatus(primary, createToken(alice, "user"), project.apiPath(""))).isEqualTo(404);
+    assertThat(getStatus(primary, createToken(cluster.admin(), "repo"), project.apiPath("")))
+        .isEqualTo(404);
+    assertThat(getStatus(primary, createToken(bob, "site_admin"), project.apiPath("")))
+        .isEqualTo(404);
+  }
+
+  @Test
+  void listsPrivateProjectOnlyForItsReaders() {
+    TestProject project = cluster.createProject(alice);
+    List<String> lists =
+        List.of(
+            "/api/v3/user/repos",
+            "/api/v3/users/" + alice.login() + "/repos",
+            "/api/v3/repositories?since="
+                + (primary.api(alice).get(project.apiPath("")).path("id").asLong() - 1),
+            "/api/v3/search/repositories?q=" + project.name());
+
+    assertThat(lists).noneMatch(path -> listNames(bob, path).contains(project.fullName()));
+    assertThat(lists).allMatch(path -> listNames(alice, path).contains(project.fullName()));
+
+    primary.api(alice).patch(project.apiPath(""), Map.of("visibility", "internal"));
+    assertThat(lists).allMatch(path -> listNames(bob, path).contains(project.fullName()));
+    assertThat(primary.anonymousApi().send("GET", project.apiPath(""), null).status())
+        .isEqualTo(401);
+    primary.api(alice).patch(project.apiPath(""), Map.of("private", true));
+  }
+
+  @Test
+  void derivesPermissionFromOrganizationAndTeams() {
+    String login = "org-" + alice.login();
+    String organization = "/api/v3/orgs/" + login;
+    TestProject project = new TestProject(login, "Payments");
+    admin.post("/api/v3/admin/organizations", Map.of("login", login, "admin", alice.login()));
+    RestClient owner = replica.api(createToken(alice, "repo", "admin:org"));
+    owner.post(organization + "/repos", Map.of("name", project.name()));
+    owner.post(organization + "/teams", Map.of("name", "Core Team"));
+    owner.put(organization + "/teams/core-team/memberships/" + bob.login(), null);
+    assertThat(getPermission(project, bob)).isEqualTo("none");
+
+    owner.patch(organization, Map.of("default_repository_permission", "read"));
+    assertThat(getPermission(project, bob)).isEqualTo("read");
+
+    owner.put(
+        organization + "/teams/core-team/repos/" + login + "/PAYMENTS",
+        Map.of("permission", "push"));
+    assertThat(getPermission(project, bob)).isEqualTo("write");
+    assertThat(listNames(bob, organization + "/repos")).containsExactly(project.fullName());
+    assertThat(
+            primary
+                .api(createToken(bob, "admin:org"))
+                .send("PUT", organization + "/memberships/" + bob.login(), Map.of("role", "admin"))
+                .status())
+        .isEqualTo(403);
+
+    owner.delete(organization + "/members/" + bob.login());
+    assertThat(getPermission(project, bob)).isEqualTo("none");
+  }
+
+  @Test
+  void flagsWritesOfUserSuspendedDuringCutAndStopsThemLocally() {
+    TestProject project = cluster.createProject(alice, bob);
+    StockGit git = StockGit.init(directory, replica.remoteUrl(bob, project));
+    git.commitFile("a.txt", "a", "Add a");
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/before");
+    admin.put("/api/v3/users/" + bob.login() + "/suspended", null);
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/after");
+
+    assertThat(
+            replica
+                .api(cluster.admin())
+                .send("PUT", "/api/v3/users/" + bob.login() + "/suspended", null)
+                .errorCode())
+        .isEqualTo("site_disconnected");
+    replica.runCli(cluster.admin(), "user", "suspend", "--local", bob.login()).requireSuccess();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(replica.nodes())
+                .allMatch(node -> getStatus(node, bob, "/api/v3/user") == 401));
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+    JsonNode flagged = admin.getAllPages(project.legateApiPath("/audit-log?flagged=true"));
+    assertThat(flagged.findValuesAsText("ref")).containsExactly("refs/heads/bangalore/after");
+    assertThat(flagged.at("/0/flags/0").asText()).isEqualTo("user_suspended");
+    assertThat(
+            admin
+                .getAllPages(project.legateApiPath("/audit-log?per_page=1&actor=" + bob.login()))
+                .findValuesAsText("ref"))
+        .containsExactly("refs/heads/bangalore/after", "refs/heads/bangalore/before");
+    assertThat(
+            admin.get("/api/legate/v1/audit-log?actor=" + alice.login()).findValuesAsText("action"))
+        .containsExactly("grant.set", "project.set");
+  }
+
+  @Test
+  void keepsSessionsThroughCutAndRestartAndRedeemsLinkOnce() {
+    cluster.cutLinkAndAwaitDetection();
+    String link = replica.runCli(alice, "user", "sign-in").requireSuccess().stdout().strip();
+    Map<String, String> form = Map.of("code", link.substring(link.indexOf('=') + 1));
+    WebSession browser = new WebSession(replica.url());
+    assertThat(browser.post("/login/link", form).statusCode()).isEqualTo(303);
+    assertThat(new WebSession(replica.url()).post("/login/link", form).statusCode()).isEqualTo(403);
+
+    cluster.killSite(replica);
+    cluster.startSite(replica);
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(browser.get("/").body()).contains(alice.login()));
+    assertThat(getStatus(replica, alice, "/api/v3/user")).isEqualTo(200);
+  }
+
+  @Test
+  void managesUsersKeysAndProjectsFromCommandLine() {
+    String login = "cli-" + alice.login();
+    primary.runCli(cluster.admin(), "user", "create", login).requireSuccess();
+    TestUser user =
+        new TestUser(
+            login,
+            primary
+                .runCli(cluster.admin(), "user", "create-token", login)
+                .requireSuccess()
+                .stdout()
+                .strip());
+    Path key = directory.resolve("key");
+    ProcessResult.run(
+            new ProcessBuilder("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key.toString()),
+            TestCluster.TIMEOUT)
+        .requireSuccess();
+
+    replica.runCli(user, "user", "add-key", key + ".pub").requireSuccess();
+    replica.runCli(user, "project", "create", login + "/tools").requireSuccess();
+    replica
+        .runCli(user, "project", "grant", login + "/tools", bob.login(), "read")
+        .requireSuccess();
+
+    assertThat(
+            ProcessResult.run(
+                    new ProcessBuilder("ssh-keygen", "-l", "-f", key + ".pub"), TestCluster.TIMEOUT)
+                .stdout())
+        .contains(
+            replica
+                .api(user)
+                .get("/api/v3/user/keys")
+                .required(0)
+                .required("fingerprint")
+                .asText());
+    assertThat(replica.runCli(bob, "project", "list").stdout()).contains(login + "/tools");
+    assertThat(replica.runCli(bob, "project", "delete", "--yes", login + "/tools").stderr())
+        .contains("needs admin permission");
+  }
+
+  private TestUser createToken(TestUser user, String... scopes) {
+    JsonNode token =
+        admin.post(
+            "/api/v3/admin/users/" + user.login() + "/authorizations", Map.of("scopes", scopes));
+    return new TestUser(user.login(), token.path("token").asText());
+  }
+
+  private List<String> listNames(TestUser user, String path) {
+    return primary.api(user).get(path).findValuesAsText("full_name");
+  }
+
+  private String getPermission(TestProject project, TestUser user) {
+    return admin
+        .get(project.apiPath("/collaborators/" + user.login() + "/permission"))
+        .path("permission")
+        .asText();
+  }
+
+  private static int getStatus(Endpoint endpoint, TestUser user, String path) {
+    return endpoint.api(user).send("GET", path, null).status();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.legate.testing.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.server.http.Json;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.net.CookieManager;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Signs in through oidc-provider, a certified OpenID Connect implementation. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SingleSignOnTest {
+  @TempDir static Path directory;
+  private static Process provider;
+  private static TestCluster cluster;
+  private static RestClient admin;
+
+  @BeforeAll
+  static void startProviderAndCluster() throws IOException {
+    Path secretFile = Files.writeString(directory.resolve("secret"), "client-secret\r\n");
+    provider =
+        new ProcessBuilder(
+                "node",
+                "src/test/node/identity-provider.js",
+                secretFile.toString(),
+                getAccountFile().toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config(
+                "catalog.oidc.issuer",
+                requireNonNull(
+                    provider.inputReader(UTF_8).readLine(),
+                    "The provider did not start; run npm ci"))
+            .config("catalog.oidc.clientId", "legate")
+            .config("catalog.oidc.clientSecretFile", secretFile.toString())
+            .start();
+    admin = cluster.primary().api(cluster.admin());
+  }
+
+  @AfterAll
+  static void stopProviderAndCluster() {
+    provider.destroy();
+    cluster.close();
+  }
+
+  @Test
+  void createsUserAndMirrorsGroupsInTeams() throws Exception {
+    admin.post("/api/v3/admin/organizations", Map.of("login", "cindral"));
+    admin.post(
+        "/api/v3/orgs/cindral/teams", Map.of("name", "payments", "external_group", "eng-payments"));
+    String members = "/api/v3/orgs/cindral/teams/payments/members";
+
+    HttpResponse<String> page =
+        signIn(
+            Map.of(
+                "sub",
+                "1",
+                "preferred_username",
+                "priya@example.com",
+                "groups",
+                List.of("eng-payments")));
+    assertThat(page.uri()).hasPath("/projects");
+    assertThat(page.body()).contains("priya");
+    assertThat(admin.get(members).findValuesAsText("login")).containsExactly("priya");
+
+    assertThat(signIn(Map.of("sub", "1", "preferred_username", "renamed")).body())
+        .contains("priya");
+    assertThat(admin.get(members)).isEmpty();
+    assertThat(admin.get("/api/v3/orgs/cindral/members").findValuesAsText("login"))
+        .containsExactly("admin");
+  }
+
+  @Test
+  void linksExistingAccountOnlyByVerifiedEmail() throws Exception {
+    admin.post("/api/v3/admin/users", Map.of("login", "jonas", "email", "jonas@example.com"));
+    Map<String, Object> claims =
+        new HashMap<>(
+            Map.of("sub", "2", "preferred_username", "jonas", "email", "jonas@example.com"));
+
+    assertThat(signIn(claims).statusCode()).isEqualTo(403);
+    assertThat(signIn(Map.of("sub", "3", "preferred_username", "admin")).statusCode())
+        .isEqualTo(403);
+
+    claims.put("email_verified", true);
+    assertThat(signIn(claims).uri()).hasPath("/projects");
+  }
+
+  @Test
+  void signsInKnownUserDuringCut() throws Exception {
+    Map<String, Object> claims = Map.of("sub", "4", "preferred_username", "arjun");
+    assertThat(signIn(claims).statusCode()).isEqualTo(200);
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      assertThat(signIn(claims).uri()).hasPath("/projects");
+      assertThat(signIn(Map.of("sub", "5", "preferred_username", "newcomer")).statusCode())
+          .isEqualTo(503);
+    } finally {
+      cluster.recoverFromFaults();
+    }
+  }
+
+  @Test
+  void rejectsCallbackThatThisBrowserDidNotStart() {
+    HttpResponse<String> response =
+        new WebSession(cluster.replica().url()).get("/login/oidc/callback?code=a&state=b");
+
+    assertThat(response.statusCode()).isEqualTo(403);
+  }
+
+  /** Needs a cluster of its own, as all tests share one client address. */
+  @Test
+  void limitsFailedSignInsWithoutLockingOutValidTokens() {
+    List<Integer> statuses =
+        IntStream.range(0, 45)
+            .mapToObj(index ->
+                cluster
+                    .primary()
+                    .api(new TestUser("nobody", "invalid-" + index))
+                    .send("GET", "/api/v3/user", null)
+                    .status())
+            .toList();
+
+    assertThat(statuses).startsWith(401).containsOnly(401, 429);
+    assertThat(admin.send("GET", "/api/v3/user", null).status()).isEqualTo(200);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void namesAlternativeWhenProviderIsUnreachable() throws Exception {
+    provider.destroyForcibly().waitFor();
+
+    assertThat(signIn(Map.of()).body()).contains("legate user sign-in");
+  }
+
+  /** Follows all redirects in a new browser, and returns the last response. */
+  private static HttpResponse<String> signIn(Map<String, Object> claims)
+      throws IOException, InterruptedException {
+    Json.MAPPER.writeValue(getAccountFile().toFile(), claims);
+    try (HttpClient browser =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .cookieHandler(new CookieManager())
+            .build()) {
+      URI url = cluster.replica().url().resolve("/login/oidc?return_to=/projects");
+      // The flow has more redirects than HttpClient follows by itself.
+      for (int redirectCount = 0; redirectCount < 10; redirectCount++) {
+        HttpResponse<String> response =
+            browser.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+        Optional<String> location = response.headers().firstValue("Location");
+        if (location.isEmpty()) {
+          return response;
+        }
+        url = url.resolve(location.get());
+      }
+      throw new AssertionError("Redirect loop at " + url);
+    }
+  }
+
+  private static Path getAccountFile() {
+    return directory.resolve("account.json");
+  }
+}

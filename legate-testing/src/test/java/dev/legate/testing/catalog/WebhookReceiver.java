@@ -1,0 +1,89 @@
+package dev.legate.testing.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.legate.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.kohsuke.github.GHEventPayload;
+import org.kohsuke.github.GitHub;
+
+/** An HTTP server on loopback that records deliveries. */
+final class WebhookReceiver implements AutoCloseable {
+  private final HttpServer server;
+  private final List<Received> received = new CopyOnWriteArrayList<>();
+  private volatile int responseStatus = 200;
+
+  record Received(Headers headers, String body, int responseStatus) {
+    String getGuid() {
+      return headers.getFirst("X-GitHub-Delivery");
+    }
+
+    String getEvent() {
+      return headers.getFirst("X-GitHub-Event");
+    }
+
+    /** Parses the body with the library that Jenkins uses. */
+    <T extends GHEventPayload> T parseAs(Class<T> type) {
+      try {
+        return GitHub.offline().parseEventPayload(new StringReader(body), type);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  WebhookReceiver() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::receive);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort() + "/github-webhook/";
+  }
+
+  void setResponseStatus(int status) {
+    responseStatus = status;
+  }
+
+  /** Waits for {@code count} distinct deliveries that got {@code status}, and returns all such. */
+  List<Received> awaitDeliveries(int status, int count) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> listDistinct(status), deliveries -> deliveries.size() >= count);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private List<Received> listDistinct(int status) {
+    Set<String> guids = new HashSet<>();
+    return received.stream()
+        .filter(delivery -> delivery.responseStatus() == status && guids.add(delivery.getGuid()))
+        .toList();
+  }
+
+  private void receive(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      int status = responseStatus;
+      received.add(
+          new Received(
+              exchange.getRequestHeaders(),
+              new String(exchange.getRequestBody().readAllBytes(), UTF_8),
+              status));
+      exchange.sendResponseHeaders(status, -1);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.legate.testing.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.catalog.WebhookReceiver.Received;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.kohsuke.github.GHEventPayload;
+
+class WebhookTest {
+  private static final String SECRET = "webhook-secret";
+
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestUser owner = cluster.createUser("owner");
+  private final TestProject project = cluster.createProject(owner);
+  private final RestClient replica = cluster.replica().api(owner);
+  private WebhookReceiver receiver;
+  private StockGit git;
+
+  @BeforeEach
+  void pushMain(@TempDir Path directory) throws IOException {
+    receiver = new WebhookReceiver();
+    git = StockGit.init(directory, cluster.replica().remoteUrl(owner, project));
+    git.commitFile("README.md", "readme", "Add readme");
+    git.run("push", "origin", "main");
+  }
+
+  @AfterEach
+  void stopReceiver() {
+    receiver.close();
+  }
+
+  @Test
+  void firesAtEachSiteWhenThatSiteHasAppliedTheRecord() throws Exception {
+    try (WebhookReceiver primaryReceiver = new WebhookReceiver()) {
+      createHook(cluster.primary().api(owner), primaryReceiver, "push");
+      cluster.cutLinkAndAwaitDetection();
+      createHook(replica, receiver, "*");
+      String commitId = git.commitFile("src/naïve.txt", "text", "Add a file");
+      git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/fix");
+
+      List<Received> deliveries = receiver.awaitDeliveries(200, 3);
+      assertThat(deliveries)
+          .map(Received::getEvent)
+          .containsExactly("create", "push", "pull_request");
+      GHEventPayload.Push push = deliveries.get(1).parseAs(GHEventPayload.Push.class);
+      assertThat(push.getHead()).isEqualTo(commitId);
+      assertThat(push.getCommits())
+          .singleElement()
+          .satisfies(commit -> assertThat(commit.getAdded()).containsExactly("src/naïve.txt"));
+      assertThat(push.getRepository().getHtmlUrl())
+          .hasToString(cluster.replica().url() + "/" + project.fullName());
+      assertThat(
+              deliveries
+                  .get(2)
+                  .parseAs(GHEventPayload.PullRequest.class)
+                  .getPullRequest()
+                  .getHead()
+                  .getSha())
+          .isEqualTo(commitId);
+      assertThat(deliveries.get(1).headers().getFirst("X-Hub-Signature-256"))
+          .isEqualTo(computeSignature(deliveries.get(1).body()));
+      assertThat(primaryReceiver.awaitDeliveries(200, 0)).isEmpty();
+
+      cluster.healLink();
+      assertThat(listHeads(primaryReceiver.awaitDeliveries(200, 1))).containsExactly(commitId);
+    }
+  }
+
+  @Test
+  void retriesInOrderWithStableIdAcrossSiteRestart() {
+    String hookPath = createHook(replica, receiver, "push");
+    receiver.setResponseStatus(503);
+    List<String> commitIds = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      commitIds.add(git.commitFile("a.txt", "version " + index, "Change a"));
+      git.run("push", "origin", "HEAD:refs/heads/bangalore/fix");
+    }
+    String guid = receiver.awaitDeliveries(503, 1).getFirst().getGuid();
+
+    cluster.killSite(cluster.replica());
+    receiver.setResponseStatus(200);
+    cluster.startSite(cluster.replica());
+
+    List<Received> deliveries = receiver.awaitDeliveries(200, 3);
+    assertThat(listHeads(deliveries)).isEqualTo(commitIds);
+    assertThat(deliveries.getFirst().getGuid()).isEqualTo(guid);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() ->
+            assertThat(replica.get(hookPath + "/deliveries").findValuesAsText("status"))
+                .containsExactly("OK", "OK", "OK"));
+  }
+
+  @Test
+  void logsRejectedDeliveryAndRedeliversOnRequest() {
+    String hookPath = createHook(replica, receiver, "push");
+    receiver.setResponseStatus(400);
+    replica.post(hookPath + "/pings", null);
+    Received rejected = receiver.awaitDeliveries(400, 1).getFirst();
+
+    receiver.setResponseStatus(200);
+    replica.post(hookPath + "/deliveries/1/attempts", null);
+
+    assertThat(receiver.awaitDeliveries(200, 1))
+        .map(Received::getGuid)
+        .containsExactly(rejected.getGuid());
+    assertThat(replica.get(hookPath + "/deliveries/1").path("status_code").asInt()).isEqualTo(400);
+    assertThat(replica.get(hookPath).toString()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void reportsNewProjectsToOrganizationHook() {
+    RestClient admin = cluster.replica().api(cluster.admin());
+    TestProject created = new TestProject("org-" + owner.login(), "service");
+    admin.post(
+        "/api/v3/admin/organizations", Map.of("login", created.owner(), "admin", owner.login()));
+    admin.post(
+        "/api/v3/orgs/" + created.owner() + "/hooks",
+        Map.of(
+            "events", List.of("repository", "push"), "config", Map.of("url", receiver.getUrl())));
+
+    replica.post("/api/v3/orgs/" + created.owner() + "/repos", Map.of("name", created.name()));
+    git.run("push", cluster.primary().remoteUrl(owner, created), "main");
+
+    assertThat(receiver.awaitDeliveries(200, 2))
+        .map(Received::getEvent)
+        .containsExactly("repository", "push");
+  }
+
+  @Test
+  void refusesDestinationOutsideAllowList() {
+    String url = receiver.getUrl().replace("127.0.0.1", "localhost");
+
+    RestResponse response =
+        replica.send("POST", project.apiPath("/hooks"), Map.of("config", Map.of("url", url)));
+
+    assertThat(response.status()).isEqualTo(422);
+    assertThat(response.errorMessage()).contains("webhookAllowList");
+  }
+
+  /** Returns the hook's API path. */
+  @CanIgnoreReturnValue
+  private String createHook(RestClient site, WebhookReceiver destination, String event) {
+    JsonNode hook =
+        site.post(
+            project.apiPath("/hooks"),
+            Map.of(
+                "events",
+                List.of(event),
+                "config",
+                Map.of("url", destination.getUrl(), "secret", SECRET)));
+    return project.apiPath("/hooks/" + hook.path("id"));
+  }
+
+  private static List<String> listHeads(List<Received> deliveries) {
+    return deliveries.stream()
+        .map(delivery -> delivery.parseAs(GHEventPayload.Push.class).getHead())
+        .toList();
+  }
+
+  private static String computeSignature(String body) throws GeneralSecurityException {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(SECRET.getBytes(UTF_8), "HmacSHA256"));
+    return "sha256=" + HexFormat.of().formatHex(mac.doFinal(body.getBytes(UTF_8)));
+  }
+}
