@@ -80,14 +80,15 @@ public final class Leases {
     if (!pin.getSite().isEmpty()) {
       context.requireSite(pin.getSite());
     }
-    String pinnedSite =
+    LeasePin current =
         context
             .view()
             .tables()
             .find(LeaseView.PINS, Key.of(pin.getScope()))
-            .map(LeasePin::getSite)
-            .orElse("");
-    if (!pinnedSite.equals(pin.getSite())) {
+            .orElse(pin.toBuilder().clearSite().build());
+    // An automatic pin that raced with an administrator's must not replace it.
+    boolean overridden = pin.getAutomatic() && !current.getAutomatic();
+    if (!current.equals(pin) && !overridden) {
       context.emit(Change.newBuilder().setPin(pin));
     }
   }

@@ -31,9 +31,22 @@ public final class CreationScopes {
 
   /** Returns whether a policy, rather than an administrator, may give the scope to the site. */
   public static boolean isMovable(ProjectView view, String scope, String site) {
+    return isGrantable(view, scope, site)
+        && view.leases().findPin(scope).map(pin -> pin.getSite().equals(site)).orElse(true);
+  }
+
+  /** Like {@link #isMovable}, for a personal scope, which takes its automatic pin along. */
+  public static boolean isPersonalScopeMovable(ProjectView view, String scope, String site) {
+    return isGrantable(view, scope, site)
+        && view.leases()
+            .findPin(scope)
+            .map(pin -> pin.getAutomatic() || pin.getSite().equals(site))
+            .orElse(true);
+  }
+
+  private static boolean isGrantable(ProjectView view, String scope, String site) {
     return !Scopes.isSiteScope(view, scope)
         && view.findSite(site).filter(member -> !member.getRetired()).isPresent()
-        && view.leases().findPin(scope).map(pin -> pin.getSite().equals(site)).orElse(true)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty();
   }
 

@@ -81,11 +81,12 @@ final class NodeReporter {
         .forEach((projectId, fault) ->
             logger.error("Replication of project {} is stopped: {}", projectId, fault));
     ledShards = report.build();
-    for (String peer : site.topology().listPeers()) {
-      addGauge("legate.outbox.records", peer, OutboxTotals::getRecordCount);
-      addGauge("legate.outbox.bytes", peer, OutboxTotals::getByteCount);
-      addGauge("legate.outbox.lag.seconds", peer, totals -> totals.getLagMillis() / 1e3);
-    }
+  }
+
+  void addGauges(String peer) {
+    addGauge("legate.outbox.records", peer, OutboxTotals::getRecordCount);
+    addGauge("legate.outbox.bytes", peer, OutboxTotals::getByteCount);
+    addGauge("legate.outbox.lag.seconds", peer, totals -> totals.getLagMillis() / 1e3);
   }
 
   static OutboxTotals getTotals(NodeReportOrBuilder report, String peer) {

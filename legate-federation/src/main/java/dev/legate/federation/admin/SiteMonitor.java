@@ -25,9 +25,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -47,6 +49,7 @@ public final class SiteMonitor {
   private final MeterRegistry meters;
   private final NodeReporter reporter;
   private final ShardQueries<ReportRequest, NodeReport> queries;
+  private final Set<String> meteredPeers = new HashSet<>();
   private volatile List<NodeReport> lastReports = List.of();
 
   public SiteMonitor(LocalSite site, Links links, StreamScheduler streams, MeterRegistry meters) {
@@ -108,11 +111,18 @@ public final class SiteMonitor {
       if (!state.getConnected() && state.getSinceMillis() > 0) {
         link.backdateDisconnection(Instant.ofEpochMilli(state.getSinceMillis()));
       }
-      Gauge.builder("legate.outbox.remaining.seconds", () -> estimateRemainingSeconds(peer))
-          .description("Time to drain the whole site's outbox at the current rate")
-          .tag("peer", peer)
-          .register(meters);
+      if (meteredPeers.add(peer)) {
+        addGauges(peer);
+      }
     }
+  }
+
+  private void addGauges(String peer) {
+    reporter.addGauges(peer);
+    Gauge.builder("legate.outbox.remaining.seconds", () -> estimateRemainingSeconds(peer))
+        .description("Time to drain the whole site's outbox at the current rate")
+        .tag("peer", peer)
+        .register(meters);
   }
 
   private double estimateRemainingSeconds(String peer) {

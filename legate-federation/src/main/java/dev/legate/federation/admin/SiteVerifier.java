@@ -2,13 +2,13 @@ package dev.legate.federation.admin;
 
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.admin.DigestExchange.DigestPair;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.site.Deadline;
 import dev.legate.federation.site.LocalSite;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;

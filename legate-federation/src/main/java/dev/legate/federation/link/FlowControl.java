@@ -1,9 +1,9 @@
 package dev.legate.federation.link;
 
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.policy.BacklogCredit;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
-import dev.legate.federation.site.Deadline;
 import java.time.Duration;
 
 /**

@@ -15,12 +15,10 @@ import dev.legate.federation.site.Messages;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 
@@ -29,14 +27,11 @@ public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
 
-  private static final DateTimeFormatter TIME_FORMAT =
-      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss 'UTC'", Locale.ROOT)
-          .withZone(ZoneOffset.UTC);
-
   private final LocalSite site;
   private final CreditIssuer credits;
   private final MeterRegistry meters;
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
+  private final Set<String> meteredPeers = ConcurrentHashMap.newKeySet();
 
   public Links(LocalSite site, CreditIssuer credits, MeterRegistry meters) {
     this.site = site;
@@ -91,8 +86,7 @@ public final class Links {
             .setCode(Code.SITE_DISCONNECTED)
             .setMessage(
                 "%s%s has been disconnected from %s since %s"
-                    .formatted(
-                        ownership, site.name(), link.site(), TIME_FORMAT.format(link.since())))
+                    .formatted(ownership, site.name(), link.site(), link.formatSince()))
             .setOwner(owner)
             .setSubject(subject)
             .build());
@@ -132,6 +126,12 @@ public final class Links {
     PeerLink link = new PeerLink(site, peer, addresses);
     linksByPeer.put(peer, link);
     link.start();
+    if (meteredPeers.add(peer)) {
+      addGauges(peer);
+    }
+  }
+
+  private void addGauges(String peer) {
     addGauge("legate.link.connected", peer, current -> current.isConnected() ? 1 : 0);
     addGauge(
         "legate.link.round.trip.seconds",

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -13,7 +14,6 @@ import dev.legate.federation.PeerState;
 import dev.legate.federation.link.PeerNode.Contact;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
-import dev.legate.federation.site.Deadline;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
 import java.time.Duration;
@@ -99,7 +99,7 @@ public final class PeerLink {
   /** Like {@link #isConnected}, but a node that has just started first waits for a heartbeat. */
   public boolean awaitConnected() {
     try {
-      return firstContact.await(firstContactDeadline.getRemainingNanos(), TimeUnit.NANOSECONDS)
+      return firstContact.await(firstContactDeadline.getRemaining().toNanos(), TimeUnit.NANOSECONDS)
           && isConnected();
     } catch (InterruptedException e) {
       throw Tasks.propagateInterrupt(e);
@@ -166,7 +166,7 @@ public final class PeerLink {
       Deadline nextHeartbeat = Deadline.after(site.config().heartbeatInterval());
       sendHeartbeat(node);
       updateState();
-      Tasks.sleep(Duration.ofNanos(nextHeartbeat.getRemainingNanos()));
+      Tasks.sleep(nextHeartbeat.getRemaining());
     }
   }
 

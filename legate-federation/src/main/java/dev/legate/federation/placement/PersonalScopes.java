@@ -1,11 +1,16 @@
 package dev.legate.federation.placement;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.policy.CreationScopes;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LeasePin;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
@@ -16,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 
 /** Moves a user's personal scopes in a project to the site where the user starts to work on it. */
@@ -99,19 +105,37 @@ public final class PersonalScopes {
     }
     List<CompletableFuture<Void>> moves =
         scopes.stream()
-            .map(scope ->
-                site.tasks().runAsync(() -> router.moveLease(projectId, scope, site.name())))
+            .map(scope -> site.tasks().runAsync(() -> claimScope(projectId, scope)))
             .toList();
     moves.forEach(Tasks::await);
     site.writeLocal(projectId, LocalSite.put(key, Int64Value.of(nowMillis)));
     return true;
   }
 
+  /** The pin keeps a colleague's push from taking one of the user's branches to another site. */
+  private void claimScope(long projectId, String scope) {
+    LeasePin.Builder pin =
+        LeasePin.newBuilder().setScope(scope).setSite(site.name()).setAutomatic(true);
+    Future<CommandResult> pinResult =
+        site.tasks()
+            .supplyAsync(() ->
+                router.execute(
+                    Command.newBuilder().setProjectId(projectId).setPinLease(pin).build()));
+    router.moveLease(projectId, scope, site.name());
+    requireAccepted(Tasks.await(pinResult));
+  }
+
   /** An inherited scope is claimed too, so that it stays here when {@code refs/heads} moves. */
   private boolean isClaimable(ProjectView view, String scope) {
-    return view.leases().findRow(scope).filter(row -> row.getSite().equals(site.name())).isEmpty()
+    boolean claimed =
+        view.leases().findRow(scope).filter(row -> row.getSite().equals(site.name())).isPresent()
+            && view.leases()
+                .findPin(scope)
+                .filter(pin -> pin.getSite().equals(site.name()))
+                .isPresent();
+    return !claimed
         && view.refs().find(scope).isEmpty()
-        && CreationScopes.isMovable(view, scope, site.name());
+        && CreationScopes.isPersonalScopeMovable(view, scope, site.name());
   }
 
   private boolean isReachable(String otherSite) {

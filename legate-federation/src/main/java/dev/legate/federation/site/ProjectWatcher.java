@@ -3,6 +3,7 @@ package dev.legate.federation.site;
 import com.google.common.collect.MapMaker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LoggedRecord;
@@ -56,7 +57,8 @@ public final class ProjectWatcher implements RecordListener {
       try {
         boolean _ =
             nextCommit.await(
-                Math.min(POLL_INTERVAL_NANOS, deadline.getRemainingNanos()), TimeUnit.NANOSECONDS);
+                Math.min(POLL_INTERVAL_NANOS, deadline.getRemaining().toNanos()),
+                TimeUnit.NANOSECONDS);
       } catch (InterruptedException e) {
         throw Tasks.propagateInterrupt(e);
       } finally {

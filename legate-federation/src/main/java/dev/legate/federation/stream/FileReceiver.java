@@ -3,13 +3,13 @@ package dev.legate.federation.stream;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.site.Deadline;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
 import dev.legate.storage.FileStore;
@@ -50,7 +50,7 @@ final class FileReceiver {
                 "bytes %d to %d of file %s did not arrive"
                     .formatted(receivedBytes, chunk.getOffset(), file.getSha256()));
           }
-          TimeUnit.NANOSECONDS.timedWait(monitor, deadline.getRemainingNanos());
+          TimeUnit.NANOSECONDS.timedWait(monitor, deadline.getRemaining().toNanos());
         }
         return FileProgress.newBuilder().setReceivedBytes(file.getSize()).setComplete(true).build();
       } catch (IOException e) {

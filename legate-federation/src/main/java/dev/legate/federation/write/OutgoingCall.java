@@ -1,5 +1,6 @@
 package dev.legate.federation.write;
 
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -12,7 +13,6 @@ import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
-import dev.legate.federation.site.Deadline;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.site.Tasks;

@@ -48,6 +48,12 @@ public final class LeaseJson {
       return "new names under %s/ are reserved for that site"
           .formatted(RefNames.shortenBranch(row.getScope()));
     }
+    if (view.leases()
+        .findPin(scope)
+        .filter(pin -> pin.getAutomatic() && pin.getSite().equals(row.getSite()))
+        .isPresent()) {
+      return "personal names belong to the site where their user works";
+    }
     if (!row.getScope().equals(scope)) {
       return "the lease of %s confers the right to create it".formatted(row.getScope());
     }

@@ -1,6 +1,11 @@
 package dev.legate.testing.benchmark;
 
 import dev.legate.server.config.Units;
+import dev.legate.testing.benchmark.federation.BacklogBenchmark;
+import dev.legate.testing.benchmark.federation.HandoffBenchmark;
+import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
+import dev.legate.testing.benchmark.federation.NumberBenchmark;
+import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
 import java.time.Duration;
@@ -19,6 +24,11 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LatencyBenchmark.class,
       ThroughputBenchmark.class,
+      NumberBenchmark.class,
+      BacklogBenchmark.class,
+      SharedBranchBenchmark.class,
+      HandoffBenchmark.class,
+      NewBranchBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,
     })

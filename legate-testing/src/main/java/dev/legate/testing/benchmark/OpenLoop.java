@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,13 +22,19 @@ public final class OpenLoop {
 
   public static Latencies run(
       double ratePerSecond, Duration duration, Latencies.Operation operation) {
+    return runWhile(ratePerSecond, elapsed -> elapsed.compareTo(duration) < 0, operation);
+  }
+
+  /** Starts operations for as long as {@code condition} accepts the elapsed time. */
+  public static Latencies runWhile(
+      double ratePerSecond, Predicate<Duration> condition, Latencies.Operation operation) {
     Latencies latencies = new Latencies();
     Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
     RandomGenerator random = new SplittableRandom();
     long startNanos = System.nanoTime();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (long offsetNanos = 0;
-          offsetNanos < duration.toNanos();
+          condition.test(Duration.ofNanos(offsetNanos));
           offsetNanos += (long) (random.nextExponential() * 1e9 / ratePerSecond)) {
         long scheduledNanos = startNanos + offsetNanos;
         while (System.nanoTime() - scheduledNanos < 0) {

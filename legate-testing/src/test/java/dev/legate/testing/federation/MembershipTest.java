@@ -32,6 +32,7 @@ class MembershipTest {
       TestProject project = cluster.createProject(user);
       TrackedBranch main = new TrackedBranch(user, project, "main");
       main.tryPush(cluster.primary(), 3 << 20).requireAcknowledged();
+      cluster.awaitConvergence();
       TrackedBranch topic = main.fork("bangalore/topic");
       int earlierNumber = topic.push(cluster.replica(), "review.create").reviewNumbers().getFirst();
       waitUntil(

@@ -3,17 +3,23 @@ package dev.legate.testing.benchmark.federation;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Pushes random commits to one branch, and checks later that a site has exactly those. */
 public final class TrackedBranch {
   public static final int SMALL_PUSH_BYTES = 2048;
+
+  /** Short, because benchmarks time the wait. */
+  private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final TestUser user;
   private final TestProject project;
@@ -90,11 +99,36 @@ public final class TrackedBranch {
 
   /** Returns the site that owns the branch, according to {@code endpoint}. */
   public String getOwner(Endpoint endpoint) {
-    return endpoint
-        .api(user)
-        .get(project.legateApiPath("/leases/explain?scope=" + ref))
-        .path("site")
-        .asText();
+    return explainLease(endpoint).path("site").asText();
+  }
+
+  JsonNode explainLease(Endpoint endpoint) {
+    return endpoint.api(user).get(project.legateApiPath("/leases/explain?scope=" + ref));
+  }
+
+  /** Waits until {@code endpoint} advertises the last acknowledged push. */
+  synchronized void awaitVisible(Endpoint endpoint) {
+    SmartHttpClient client = endpoint.smartHttp(user, project);
+    ObjectId expectedId = ObjectId.fromString(acknowledgedIds.getLast());
+    Deadline deadline = Deadline.after(ClusterClient.TIMEOUT);
+    try {
+      while (!expectedId.equals(client.listRefs(ref).get(ref))) {
+        checkState(!deadline.isExpired(), "%s did not reach %s", ref, endpoint.name());
+        Uninterruptibles.sleepUninterruptibly(VISIBILITY_POLL_INTERVAL);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs {@link #verifyContent} for each branch at each site. */
+  static void verifyAll(ClusterClient cluster, List<TrackedBranch> branches) {
+    Parallel.map(
+        branches.size(),
+        index -> {
+          cluster.sites().forEach(branches.get(index)::verifyContent);
+          return index;
+        });
   }
 
   public void moveLease(Endpoint endpoint, TestSite newOwner) {

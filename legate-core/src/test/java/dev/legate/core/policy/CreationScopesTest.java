@@ -1,0 +1,89 @@
+package dev.legate.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.TestSite;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CreationScopesTest {
+  private final TestSite frankfurt = new TestSite("frankfurt");
+  private final TestSite bangalore = new TestSite("bangalore");
+
+  @BeforeEach
+  void createProject() {
+    TestSite.createProject(frankfurt, bangalore);
+  }
+
+  @Test
+  void newNamesMoveAfterThreeCreationsAndExistingBranchesStay() {
+    createBranches(frankfurt, "old");
+    createBranches(bangalore, "fix-1", "fix-2");
+    assertThat(bangalore.getOwner("fix-3")).isEqualTo("frankfurt");
+
+    createBranches(bangalore, "fix-3");
+
+    assertThat(bangalore.getOwner("fix-4")).isEqualTo("bangalore");
+    assertThat(bangalore.getOwner("old")).isEqualTo("frankfurt");
+    assertThat(bangalore.getOwner("main")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void eachSiteKeepsThePrefixThatItUses() {
+    createBranches(frankfurt, "hotfix/1", "hotfix/2", "hotfix/3");
+    createBranches(bangalore, "a", "b", "c", "d", "e", "f");
+
+    assertThat(bangalore.getOwner("g")).isEqualTo("bangalore");
+    assertThat(bangalore.getOwner("hotfix/4")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void evenlySharedPrefixDoesNotMove() {
+    for (int i = 0; i < 10; i++) {
+      createBranches(bangalore, "remote-" + i);
+      createBranches(frankfurt, "central-" + i);
+    }
+
+    assertThat(frankfurt.view().leases().findRow("refs/heads")).isEmpty();
+  }
+
+  @Test
+  void pinnedPrefixDoesNotMove() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
+
+    createBranches(bangalore, "feature/1", "feature/2", "feature/3");
+
+    assertThat(bangalore.getOwner("feature/4")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void onlySiteThatWritesGetsAllNewNames() {
+    for (int i = 0; i < 10; i++) {
+      assertThat(bangalore.getOwner("fix-login")).isEqualTo("frankfurt");
+      createBranches(bangalore, "bangalore/topic-" + i);
+    }
+
+    assertThat(bangalore.getOwner("fix-login")).isEqualTo("bangalore");
+  }
+
+  private void createBranches(TestSite writer, String... names) {
+    for (String name : names) {
+      TestSite owner = writer.getOwner(name).equals(frankfurt.name) ? frankfurt : bangalore;
+      owner.accept(
+          owner.buildPush(name, 2).setForwarding(Forwarding.newBuilder().setSite(writer.name)));
+      bangalore.deliverTo(frankfurt);
+      ActivityAnalysis analysis = new ActivityAnalysis(frankfurt.view());
+      for (Lease move : analysis.planScopeMoves(frankfurt.timeMillis)) {
+        frankfurt.accept(Command.newBuilder().setGrantLease(move));
+      }
+      frankfurt.accept(Command.newBuilder().setLocalWrite(analysis.toLocalWrite()));
+      frankfurt.deliverTo(bangalore);
+    }
+  }
+}

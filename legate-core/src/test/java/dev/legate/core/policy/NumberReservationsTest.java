@@ -1,0 +1,100 @@
+package dev.legate.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.TestSite;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.ReviewRate;
+import dev.legate.core.proto.UploadedCommit;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NumberReservationsTest {
+  private static final int REVIEWS_PER_HOUR = 150;
+
+  private final TestSite frankfurt = new TestSite("frankfurt");
+  private final TestSite bangalore = new TestSite("bangalore");
+  private NumberReservations policy = new NumberReservations(0);
+  private int commit = 1;
+
+  @BeforeEach
+  void createProject() {
+    TestSite.createProject(frankfurt, bangalore);
+  }
+
+  @Test
+  void fixedBlockRunsOutInAnEightHourCut() {
+    policy = new NumberReservations(1000);
+    workConnected(REVIEWS_PER_HOUR);
+
+    assertThat(countOverflowNumbersInCut(8)).isEqualTo(349);
+  }
+
+  @Test
+  void adaptiveReserveLastsForA72HourCut() {
+    workConnected(REVIEWS_PER_HOUR);
+
+    assertThat(countOverflowNumbersInCut(72)).isZero();
+  }
+
+  @Test
+  void quietProjectKeepsShortNumbers() {
+    for (int day = 0; day < 30; day++) {
+      bangalore.timeMillis += Duration.ofDays(1).toMillis();
+      workConnected(1);
+    }
+
+    assertThat(openReview(frankfurt)).isLessThan(130);
+  }
+
+  @Test
+  void peakHalvesInTwoWeeks() {
+    ReviewRate rate = ReviewRate.newBuilder().setPeakPerHour(100).build();
+
+    assertThat(NumberReservations.addReview(rate, Duration.ofDays(14).toMillis()).getPeakPerHour())
+        .isEqualTo(50);
+  }
+
+  /** Each analysis starts from the stored estimate, as it does after a restart. */
+  private void workConnected(int reviewCount) {
+    for (int i = 0; i < reviewCount; i++) {
+      assertThat(ReviewNumbers.isOverflow(openReview(bangalore))).isFalse();
+      bangalore.deliverTo(frankfurt);
+      ActivityAnalysis analysis = new ActivityAnalysis(frankfurt.view());
+      analysis
+          .planRefills(policy)
+          .forEach(refill -> frankfurt.accept(Command.newBuilder().setReserveNumbers(refill)));
+      frankfurt.accept(Command.newBuilder().setLocalWrite(analysis.toLocalWrite()));
+      frankfurt.deliverTo(bangalore);
+    }
+  }
+
+  private long countOverflowNumbersInCut(int hours) {
+    return IntStream.range(0, hours * REVIEWS_PER_HOUR)
+        .map(_ -> openReview(bangalore))
+        .filter(ReviewNumbers::isOverflow)
+        .count();
+  }
+
+  private int openReview(TestSite site) {
+    site.timeMillis += Duration.ofHours(1).toMillis() / REVIEWS_PER_HOUR;
+    String id = TestSite.formatId(++commit);
+    RefUpdate.Builder update = RefUpdate.newBuilder().setName("refs/for/main").setNewId(id);
+    update
+        .getReviewUploadBuilder()
+        .setTargetBranch("main")
+        .addCommits(
+            UploadedCommit.newBuilder().setId(id).setChangeId("I" + id).setSubject("Subject"));
+    return site.accept(
+            Command.newBuilder()
+                .setActor(TestSite.ADMIN)
+                .setPush(Push.newBuilder().addUpdates(update)))
+        .getReviews(0)
+        .getNumber();
+  }
+}

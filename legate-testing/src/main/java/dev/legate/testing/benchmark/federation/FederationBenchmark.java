@@ -1,0 +1,59 @@
+package dev.legate.testing.benchmark.federation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.legate.cli.local.Polling;
+import dev.legate.testing.benchmark.Latencies;
+import dev.legate.testing.benchmark.server.LegateServer;
+import dev.legate.testing.benchmark.server.ServerOptions;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestCluster;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import picocli.CommandLine.Mixin;
+
+/** A scenario on two sites that checks every result and reports named figures. */
+public abstract class FederationBenchmark implements Runnable {
+  @Mixin private final ServerOptions options = new ServerOptions();
+
+  private final Map<String, Number> figures = new LinkedHashMap<>();
+
+  @Override
+  public final void run() {
+    options.confineClients();
+    try (LegateServer server = new LegateServer(options)) {
+      runScenario(server.cluster());
+    } finally {
+      figures.forEach((name, value) ->
+          System.out.printf(value instanceof Double ? "%s: %.1f%n" : "%s: %d%n", name, value));
+    }
+  }
+
+  /** Runs the scenario on a running cluster, and returns its figures by name. */
+  public final Map<String, Number> measure(TestCluster cluster) {
+    runScenario(cluster);
+    return figures;
+  }
+
+  abstract void runScenario(TestCluster cluster);
+
+  final void report(String name, Number value) {
+    figures.put(name, value);
+  }
+
+  final void report(String name, Latencies latencies) {
+    report(name + " p50 ms", latencies.getMillis(50));
+    report(name + " p99 ms", latencies.getMillis(99));
+    if (latencies.getFailureCount() > 0) {
+      report(name + " failures", latencies.getFailureCount());
+    }
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    checkState(
+        Polling.waitUntil(ClusterClient.TIMEOUT, condition),
+        "Timed out waiting for %s",
+        description);
+  }
+}
