@@ -26,7 +26,10 @@ public abstract class FederationBenchmark implements Runnable {
       runScenario(server.cluster());
     } finally {
       figures.forEach((name, value) ->
-          System.out.printf(value instanceof Double ? "%s: %.1f%n" : "%s: %d%n", name, value));
+          System.out.println(
+              name
+                  + ": "
+                  + (value instanceof Double fraction ? "%.1f".formatted(fraction) : value)));
     }
   }
 

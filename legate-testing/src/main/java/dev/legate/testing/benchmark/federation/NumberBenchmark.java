@@ -87,9 +87,7 @@ public final class NumberBenchmark extends FederationBenchmark {
     String prefix = site.name() + "/" + UUID.randomUUID() + "-";
     return Parallel.map(
         count,
-        index ->
-            Iterables.getOnlyElement(
-                main.fork(prefix + index).push(site, "review.create").reviewNumbers()));
+        index -> main.fork(prefix + index).push(site, "review.create").reviewNumbers().getFirst());
   }
 
   private static void verifyNumbers(
