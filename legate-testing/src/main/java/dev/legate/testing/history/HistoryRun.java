@@ -131,6 +131,10 @@ final class HistoryRun {
     try {
       cluster.nodes().forEach(cluster::awaitReady);
       cluster.awaitConvergence();
+    } catch (AssertionError e) {
+      recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));
+    }
+    try {
       finalStates = new FinalStateReader(workspace, recorder, cloneDirectory).readStates();
     } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "No final state could be read", e));
