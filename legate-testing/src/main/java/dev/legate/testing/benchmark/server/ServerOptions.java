@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import dev.legate.testing.benchmark.CoreSet;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
@@ -56,6 +57,20 @@ public final class ServerOptions {
   public Path createDirectory(String prefix) throws IOException {
     return Files.createTempDirectory(
         Files.createDirectories(directory).toAbsolutePath(), prefix + "-");
+  }
+
+  /**
+   * Returns the busy time of the servers' processors, which is their CPU time on an otherwise idle
+   * machine. Unlike process accounting, it includes CGI processes that nobody waits for.
+   */
+  public Duration readServerBusyTime() throws IOException {
+    long ticks = 0;
+    for (String line : Files.readAllLines(Path.of("/proc/stat")).subList(1, 1 + coreCount)) {
+      // The user, nice and system columns; see proc_stat(5).
+      ticks +=
+          Splitter.on(' ').splitToStream(line).skip(1).limit(3).mapToLong(Long::parseLong).sum();
+    }
+    return Duration.ofMillis(10 * ticks);
   }
 
   CoreSet getServerCores() {

@@ -11,7 +11,6 @@ import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.Disk;
 import dev.legate.testing.benchmark.Parallel;
-import dev.legate.testing.benchmark.ProcessUsage;
 import dev.legate.testing.benchmark.server.GitServer;
 import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.server.ServerKind;
@@ -24,6 +23,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -138,7 +138,8 @@ public final class ReadBenchmark implements Callable<Integer> {
             newClient.apply("ssh")));
   }
 
-  private void runRound(StockGit source, Target target, StockGit client, Iterator<String> commits) {
+  private void runRound(StockGit source, Target target, StockGit client, Iterator<String> commits)
+      throws IOException {
     String cloned = push(source, target, commits.next());
     measure(
         "clone",
@@ -154,6 +155,14 @@ public final class ReadBenchmark implements Callable<Integer> {
             client.run(
                 "clone", "--bare", "--depth=1", "--branch", BRANCH, target.url(), "shallow"));
     requireRevision(client, "shallow", BRANCH, shallowTip);
+    addSample(
+        "shallow clone, KiB",
+        target,
+        (double)
+            (Disk.listDirectory(client.directory().resolve("shallow/objects/pack")).stream()
+                    .mapToLong(file -> file.toFile().length())
+                    .sum()
+                >> 10));
 
     String refspec = BRANCH + ":" + BRANCH;
     measure("push", target, () -> push(source, target, commits.next()));
@@ -182,15 +191,15 @@ public final class ReadBenchmark implements Callable<Integer> {
             });
   }
 
-  private void measure(String operation, Target target, Runnable action) {
-    ProcessUsage before = ProcessUsage.read(target.server().listProcesses());
+  private void measure(String operation, Target target, Runnable action) throws IOException {
+    Duration busyTimeBefore = options.readServerBusyTime();
     Stopwatch stopwatch = Stopwatch.createStarted();
     action.run();
     addSample(operation + ", wall", target, (double) stopwatch.elapsed().toMillis());
     addSample(
         operation + ", server CPU",
         target,
-        ProcessUsage.read(target.server().listProcesses()).computeCpuMillisPerOperation(before, 1));
+        (double) options.readServerBusyTime().minus(busyTimeBefore).toMillis());
   }
 
   private void addSample(String measure, Target target, double millis) {
