@@ -36,7 +36,7 @@
           <div class="muted small">
             <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·
             updated by ${ref.lastUpdate().getUser()} @template.ui.time(Instant.ofEpochMilli(ref.lastUpdate().getTimeMillis()))
-            @template.ui.finality(page, ref.isFinal())
+            @template.ui.finality(page, ref.isFinal(), ref.lastUpdate().getSequence())
           </div>
         </div>
         @for(Review review : ref.reviews())

@@ -18,7 +18,7 @@
   @endfor
   <script type="module" src="${page.getAssetUrl("js/main.js")}"></script>
 </head>
-<body data-csrf-token="${page.csrfToken()}">
+<body data-user="${page.isSignedIn() ? page.user().login() : null}" data-csrf-token="${page.csrfToken()}">
   @template.layout.icons()
   <header>
     <a class="skip-link" href="#content">Skip to content</a>

@@ -1,7 +1,5 @@
-@import static dev.legate.server.web.page.Formats.formatCount
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import static dev.legate.server.web.page.Formats.formatSentence
-@import dev.legate.federation.PeerState
 @import dev.legate.server.web.page.Page
 @import java.util.List
 @param Page page
@@ -20,14 +18,7 @@
     <form action="/pulls" role="search">
       <input type="search" name="q" aria-label="Search all reviews" placeholder="Search reviews">
     </form>
-    !{boolean connected = page.peers().stream().allMatch(PeerState::connected);}
-    <div class="site-link ${connected ? "" : "disconnected"}" title="You are at ${page.site()}. The primary is ${page.primary()}.">
-      <strong>${page.site()}</strong>
-      @if(!page.peers().isEmpty())
-        <span class="wire" role="img" aria-label="${connected ? "connected" : "disconnected"}"></span>
-        <span class="peer">${page.peers().size() == 1 ? page.peers().getFirst().site() : formatCount(page.peers().size(), "replica")}</span>
-      @endif
-    </div>
+    @template.layout.siteLink(page)
     <details class="menu">
       <summary aria-label="Account of ${page.user().login()}">@template.ui.avatar(page.user().login())</summary>
       <div class="menu-panel">

@@ -27,7 +27,7 @@
       into
       <a class="ref" href="${Urls.toPath(page.access().project(), "tree", review.getTargetBranch(), "")}">${review.getTargetBranch()}</a>
       <span>· owned by <span class="site">${context.owner()}</span></span>
-      @template.ui.finality(page, context.isFinal(review.getUpdated()))
+      @template.ui.finality(page, context.isFinal(review.getUpdated()), review.getUpdated().getSequence())
     </div>
   </div>
   <nav class="tabs" aria-label="Review">
@@ -35,5 +35,6 @@
     <a href="${context.url()}/files" data-shortcut="g f" aria-current="${formatCurrent(tab.equals("files"))}">@template.ui.icon("file") Files</a>
     <a href="${context.url()}/commits" aria-current="${formatCurrent(tab.equals("revisions"))}">@template.ui.icon("commit") Revisions <span class="badge neutral">${context.currentRevision()}</span></a>
   </nav>
+  @template.review.staleNotice(context, review.getVersion())
   ${content}
 `)

@@ -1,4 +1,3 @@
-@import static dev.legate.server.web.page.Formats.formatCount
 @import dev.legate.core.proto.ReviewDraft
 @import dev.legate.core.proto.Verdict
 @import dev.legate.core.review.Reviews
@@ -12,14 +11,9 @@
 !{boolean mayVote = Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE) && !context.isCurrentUser(context.review().getAuthor());}
 !{Verdict savedVerdict = draft.getRevision() == revision ? draft.getVerdict() : Verdict.NO_VERDICT;}
 <details class="menu">
-  <summary id="review-menu" class="button primary" data-shortcut="a" data-live>
+  <summary id="review-menu" class="button primary" data-shortcut="a">
     Review
-    @if(draft.getCommentsCount() > 0)
-      <span class="badge warning">${formatCount(draft.getCommentsCount(), "draft")}</span>
-    @endif
-    @if(draft.getVerdict() != Verdict.NO_VERDICT)
-      <span class="badge warning">unsent vote</span>
-    @endif
+    @template.review.draftBadges(draft)
     @template.ui.icon("chevron")
   </summary>
   <div class="menu-panel form">

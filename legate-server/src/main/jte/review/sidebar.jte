@@ -18,6 +18,7 @@
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
 !{List<Review> stack = context.reviews().listStack(review);}
 <div class="sidebar stack">
+  <datalist id="users" data-source="${page.projectUrl()}/user-options"></datalist>
   @if(context.mayEdit())
     @template.ui.unreachable(page, context.owner(), "Changing this review")
   @endif
@@ -45,7 +46,7 @@
     @endfor
     @if(editable)
       @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
-        <input class="grow" name="add_reviewers" aria-label="Add reviewers" placeholder="Add reviewers" required>
+        <input class="grow" name="add_reviewers" aria-label="Add reviewers" placeholder="Add reviewers" list="users" autocomplete="off" required>
         <button class="button">Add</button>
       `)
     @endif
@@ -57,7 +58,7 @@
         !{String login = attention.getUser().getLogin();}
         @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
           @template.ui.avatar(login)
-          <span class="grow"><strong>${login}</strong> <span class="muted small">${attention.getReason()}</span></span>
+          <span class="grow"><strong>${login}</strong> <span class="muted small">· ${attention.getReason()}</span></span>
           @if(editable || context.isCurrentUser(attention.getUser()))
             <button class="link-button" name="login" value="${login}" aria-label="Stop waiting for ${login}" title="Stop waiting for ${login}">@template.ui.icon("cross")</button>
           @endif
@@ -67,7 +68,7 @@
       @endfor
       @if(editable)
         @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
-          <input class="grow" name="login" aria-label="Wait for a user" placeholder="Wait for a user" required>
+          <input class="grow" name="login" aria-label="Wait for a user" placeholder="Wait for a user" list="users" autocomplete="off" required>
           <button class="button" name="required" value="true">Add</button>
         `)
       @endif

@@ -5,5 +5,5 @@
 @param Page page
 @param ReviewContext context
 @param WriteStamp stamp
-<span class="muted small">@template.ui.time(Instant.ofEpochMilli(stamp.getTimeMillis())) in ${stamp.getSite()}</span>
-@template.ui.finality(page, context.isFinal(stamp))
+<span class="muted small">@template.ui.time(Instant.ofEpochMilli(stamp.getTimeMillis()))</span>
+@template.ui.finality(page, context.isFinal(stamp), stamp.getSequence())

@@ -1,13 +1,6 @@
 // Small controls: menus, copy buttons, list filters and display preferences.
 
-import {
-  delegateEvent,
-  fetchFragment,
-  findElements,
-  observeElements,
-  reportFailure,
-  requireType,
-} from "./dom.js";
+import { delegateEvent, fetchFragment, findElements, observeElements, requireType } from "./dom.js";
 
 const PREFERENCE_MAX_AGE_SECONDS = 365 * 24 * 60 * 60;
 const COPY_FEEDBACK_MILLIS = 1200;
@@ -61,19 +54,15 @@ delegateEvent("input", "[data-filter]", (input) => {
   }
 });
 
-delegateEvent("click", "[data-toggle-edit]", (button) => {
-  const container = requireType(button.closest("[data-editable]"), HTMLElement);
-  findElements("[data-edit-part]", container).forEach((part) => (part.hidden = !part.hidden));
-  container.querySelector("textarea")?.focus();
-});
-
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long" });
 observeElements("time", (time) => {
   time.title = timeFormat.format(new Date(requireType(time, HTMLTimeElement).dateTime));
 });
 
-observeElements("[data-include]", (element) =>
-  reportFailure(element, async () =>
-    element.append(await fetchFragment(element.dataset.include ?? "")),
-  ),
-);
+delegateEvent("input", "input[list=users]", async (element) => {
+  const { list, value } = requireType(element, HTMLInputElement);
+  const options = await fetchFragment(
+    `${list?.dataset.source}?${new URLSearchParams({ q: value })}`,
+  ).catch(() => "");
+  list?.replaceChildren(options);
+});

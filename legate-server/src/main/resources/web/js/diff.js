@@ -4,6 +4,7 @@ import {
   delegateEvent,
   fetchFragment,
   findElement,
+  findElements,
   observeVisibility,
   reportFailure,
   requireType,
@@ -15,12 +16,25 @@ export function getFile(element) {
   return requireType(element.closest(".file"), HTMLElement);
 }
 
+/** @param {Element} element */
+function isInViewport(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return top < innerHeight && bottom > 0;
+}
+
 /** @param {HTMLElement} body the placeholder of a file's lines */
 async function loadFile(body) {
   const sourceUrl = getFile(body).dataset.source ?? "";
   await reportFailure(body, async () => {
     const fragment = await fetchFragment(sourceUrl);
+    // The browser's scroll anchoring may pick the placeholder, and lose the position with it.
+    const anchor = [
+      ...findElements(".file.current"),
+      ...findElements(".file-body:not([data-lazy])"),
+    ].find(isInViewport);
+    const top = anchor?.getBoundingClientRect().top ?? 0;
     body.replaceWith(requireType(fragment.querySelector(".file-body"), HTMLElement));
+    scrollBy(0, (anchor?.getBoundingClientRect().top ?? 0) - top);
   });
 }
 

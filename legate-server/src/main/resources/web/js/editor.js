@@ -4,6 +4,7 @@ import {
   delegateEvent,
   fetchFragment,
   findElement,
+  findElements,
   observeElements,
   reportFailure,
   requireType,
@@ -12,7 +13,13 @@ import {
 /** @param {HTMLTextAreaElement} textarea */
 function getStorageKey(textarea) {
   const scope = textarea.closest(".comment[id], .thread[id], [data-region]")?.id;
-  return ["editor", location.pathname, textarea.form?.getAttribute("action"), scope].join(" ");
+  return [
+    "editor",
+    document.body.dataset.user,
+    location.pathname,
+    textarea.form?.getAttribute("action"),
+    scope,
+  ].join(" ");
 }
 
 /** @param {Element} form */
@@ -60,4 +67,15 @@ delegateEvent("click", "[data-toggle-preview]", async (button) => {
     preview.hidden = !showPreview;
     button.textContent = showPreview ? "Write" : "Preview";
   });
+});
+
+delegateEvent("click", "[data-toggle-edit]", (button) => {
+  const canceledForm = button.closest(".editor")?.closest("form");
+  if (canceledForm) {
+    canceledForm.reset();
+    discardSavedText(canceledForm);
+  }
+  const container = requireType(button.closest("[data-editable]"), HTMLElement);
+  findElements("[data-edit-part]", container).forEach((part) => (part.hidden = !part.hidden));
+  container.querySelector("textarea")?.focus();
 });

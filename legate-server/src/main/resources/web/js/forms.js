@@ -27,15 +27,14 @@ function getIdempotencyKey(form, request) {
 }
 
 /**
- * Renders `region` and all `data-live` elements again, leaving other open editors untouched.
+ * Renders `region` again, leaving other open editors untouched.
  * @param {HTMLElement} region
  */
 async function refreshRegion(region) {
   const sourceUrl = region.closest("[data-source]")?.getAttribute("data-source") ?? location.href;
   const fragment = await fetchFragment(sourceUrl);
-  for (const element of [region, ...findElements("[data-live]")]) {
-    element.replaceChildren(...(fragment.getElementById(element.id)?.childNodes ?? []));
-  }
+  region.replaceChildren(...(fragment.getElementById(region.id)?.childNodes ?? []));
+  document.dispatchEvent(new Event("region-refreshed"));
 }
 
 /** @param {URL} url */

@@ -4,4 +4,5 @@ import "./diff.js";
 import "./editor.js";
 import "./forms.js";
 import "./highlight.js";
+import "./live.js";
 import "./shortcuts.js";

@@ -20,6 +20,7 @@ import dev.legate.server.web.code.CommitPages;
 import dev.legate.server.web.code.TreePages;
 import dev.legate.server.web.diff.DiffPresenter;
 import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.ReplicationState;
 import dev.legate.server.web.page.StaticAssets;
 import dev.legate.server.web.project.LeasePages;
 import dev.legate.server.web.project.ProjectPages;
@@ -68,6 +69,7 @@ final class WebModule implements AutoCloseable {
     registerCatalogPages(routes, catalog);
     registerCodePages(new CodeRoutes(routes, cluster));
     registerReviewPages(routes, reviews);
+    new ReplicationState(cluster, pages).registerRoutes(routes);
     new WebhookPages(webhooks, pages).registerRoutes(routes);
     new LeasePages(cluster, pages).registerRoutes(routes);
     new AuditPages(auditLog, pages).registerRoutes(routes);

@@ -8,6 +8,7 @@ import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
+import dev.legate.testing.benchmark.web.PageBenchmark;
 import java.time.Duration;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       LatencyBenchmark.class,
+      PageBenchmark.class,
       ThroughputBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,

@@ -197,6 +197,30 @@ class ReviewPageTest {
   }
 
   @Test
+  void editsReviewWithoutLosingUnsentComment() {
+    Page page = openPage(fixture.author(), pushChangedSource());
+    fillField(page, "Add a comment", "Not *sent* yet");
+
+    findButton(page, "Edit review").click();
+    fillField(page, "Title", "Better title");
+    submitForm(page, "Save");
+    fillField(page, "Add labels", "backend, urgent");
+    awaitPageLoad(page, () -> page.keyboard().press("Enter"));
+    submitForm(page, "Remove the label urgent");
+    fillField(page, "Add reviewers", "RAV");
+    assertThat(page.locator("#users option")).hasAttribute("value", fixture.reviewer().login());
+    submitForm(page, "Close review");
+    submitForm(page, "Reopen review");
+    submitForm(page, "Mark as draft");
+    findButton(page, "Preview").click();
+
+    assertThat(page.locator("h1")).containsText("Better title");
+    assertThat(page.locator("#review-state")).hasText("Draft");
+    assertThat(page.locator("#labels .badge")).hasText("backend");
+    assertThat(page.locator(".editor-preview em")).hasText("sent");
+  }
+
+  @Test
   void mergesStackInOrder() {
     git.commitFile("first.txt", "1\n", "First step\n\nChange-Id: I" + "1".repeat(40));
     git.commitFile("second.txt", "2\n", "Second step\n\nChange-Id: I" + "2".repeat(40));

@@ -94,8 +94,10 @@ class ReviewThroughCutTest {
 
     cluster.healLink();
     cluster.awaitConvergence();
+    // Returning to the tab updates the page without a reload.
+    author.evaluate("document.dispatchEvent(new Event('visibilitychange'))");
+    assertThat(author.locator(".banner, .pending")).hasCount(0);
     author.reload();
-    assertThat(author.locator(".banner")).hasCount(0);
     submitForm(author, "Merge");
     assertThat(author.locator("#review-state")).hasText("Merged");
 

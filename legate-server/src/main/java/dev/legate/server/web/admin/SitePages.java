@@ -15,8 +15,8 @@ import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The operators' overview of this site and its links. Nothing on it crosses a link. */
 public final class SitePages {
@@ -54,8 +54,7 @@ public final class SitePages {
     parameters.put("shards", cluster.listShards());
     parameters.put("reserves", federation.listLowestReserves(PROJECT_COUNT));
     parameters.put("catalog", catalog.view());
-    parameters.put(
-        "projects", findProjects(Form.fromQuery(request).getTrimmed("q").toLowerCase(Locale.ROOT)));
+    parameters.put("projects", findProjects(Form.fromQuery(request).getFilter("q")));
     try {
       SiteStatus status = federation.status();
       List<Sample> samples = history.listSamples(status);
@@ -69,12 +68,11 @@ public final class SitePages {
     pages.render(request, "admin/sites", parameters);
   }
 
-  private List<Project> findProjects(String query) {
+  private List<Project> findProjects(Predicate<String> query) {
     return catalog
         .view()
         .streamProjects()
-        .filter(project ->
-            CatalogNames.formatFullName(project).toLowerCase(Locale.ROOT).contains(query))
+        .filter(project -> query.test(CatalogNames.formatFullName(project)))
         .limit(PROJECT_COUNT)
         .toList();
   }

@@ -11,8 +11,8 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.Repository;
@@ -40,12 +40,11 @@ public final class BranchPages {
   }
 
   private void showRefs(RequestContext request, ProjectView view, String prefix) {
-    String query = Form.fromQuery(request).getTrimmed("q").toLowerCase(Locale.ROOT);
+    Predicate<String> query = Form.fromQuery(request).getFilter("q");
     String defaultRef = Constants.R_HEADS + request.access().project().getDefaultBranch();
     Stream<RefState> refs =
         view.refs().list(prefix).stream()
-            .filter(ref ->
-                ref.getName().substring(prefix.length()).toLowerCase(Locale.ROOT).contains(query))
+            .filter(ref -> query.test(ref.getName().substring(prefix.length())))
             .sorted(
                 Comparator.comparing((RefState ref) -> ref.getName().equals(defaultRef))
                     .thenComparingLong(RefState::getUpdatedAtMillis)

@@ -5,7 +5,9 @@ import com.google.common.primitives.Longs;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The fields of a submitted form or of a query string. An absent field reads as empty. */
 public final class Form {
@@ -56,6 +58,12 @@ public final class Form {
   /** Returns the trimmed lines of a text area, without blank ones. */
   public List<String> getLines(String name) {
     return get(name).lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+  }
+
+  /** Returns a test for text that contains the field's value, ignoring case. */
+  public Predicate<String> getFilter(String name) {
+    String value = getTrimmed(name).toLowerCase(Locale.ROOT);
+    return text -> text.toLowerCase(Locale.ROOT).contains(value);
   }
 
   public boolean getBoolean(String name) {

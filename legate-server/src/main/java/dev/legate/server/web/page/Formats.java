@@ -16,6 +16,7 @@ public final class Formats {
   private static final DateTimeFormatter DATE =
       DateTimeFormatter.ofPattern("d MMM uuuu", Locale.US).withZone(ZoneOffset.UTC);
   private static final List<String> BYTE_UNITS = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
+  private static final Pattern PLAIN_WORD = Pattern.compile("[a-z]+( |$)");
 
   /** Control characters, and the marks that make source code display in a misleading order. */
   private static final Pattern INVISIBLE_CHARACTER =
@@ -72,9 +73,11 @@ public final class Formats {
         : formatDuration(age) + " ago";
   }
 
-  /** Adapts a service's message, which is written for Git's output, to a page. */
+  /** Capitalizes a service's message, unless it starts with a name such as a ref or a field. */
   public static String formatSentence(String message) {
-    return message.isEmpty() ? "" : Character.toUpperCase(message.charAt(0)) + message.substring(1);
+    return PLAIN_WORD.matcher(message).lookingAt()
+        ? Character.toUpperCase(message.charAt(0)) + message.substring(1)
+        : message;
   }
 
   /** Returns "changes requested" for the constant {@code CHANGES_REQUESTED}. */

@@ -2,9 +2,12 @@ package dev.legate.server.web.project;
 
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
@@ -14,8 +17,8 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The list of projects and the form that creates one. */
@@ -23,6 +26,8 @@ public final class ProjectPages {
   /** The first is the default. */
   static final List<Project.Visibility> VISIBILITIES =
       List.of(Project.Visibility.PRIVATE, Project.Visibility.INTERNAL);
+
+  private static final int MAX_USER_OPTION_COUNT = 10;
 
   private final Catalog catalog;
   private final ProjectService projects;
@@ -40,20 +45,38 @@ public final class ProjectPages {
     routes.get("/new", rule, this::showCreationForm);
     routes.post("/new", rule, this::createProject);
     routes.get("/{login}", rule, this::showOwner);
+    routes.get(
+        "/{owner}/{repo}/user-options",
+        AccessRule.projectMetadata(Permission.WRITE),
+        this::showUserOptions);
   }
 
   private void showProjects(RequestContext request) {
-    String query = Form.fromQuery(request).getTrimmed("q").toLowerCase(Locale.ROOT);
+    Predicate<String> query = Form.fromQuery(request).getFilter("q");
     Stream<Project> matches =
         projects
             .streamProjects(request.principal())
-            .filter(project -> matchesQuery(project, query));
+            .filter(project ->
+                query.test(CatalogNames.formatFullName(project))
+                    || query.test(project.getDescription()));
     pages.render(request, "project/list", Map.of("projects", Slice.of(request, matches)));
   }
 
   private void showOwner(RequestContext request) {
     String login = catalog.view().requireAccount(request.pathParam("login")).getLogin();
     pages.redirect(request, Urls.addParameter("/projects", "q", login + "/"));
+  }
+
+  /** Completes the name of a reviewer. */
+  private void showUserOptions(RequestContext request) {
+    Predicate<String> query = Form.fromQuery(request).getFilter("q");
+    List<Account> users =
+        new ProjectPermissions(catalog.view())
+            .streamCollaborators(request.access().project())
+            .filter(user -> query.test(user.getLogin()) || query.test(user.getDisplayName()))
+            .limit(MAX_USER_OPTION_COUNT)
+            .toList();
+    pages.render(request, "review/userOptions", Map.of("users", users));
   }
 
   private void showCreationForm(RequestContext request) {
@@ -79,10 +102,5 @@ public final class ProjectPages {
     ProjectAccess created =
         projects.createProject(request.principal(), settings, request.requestId());
     pages.redirect(request, Urls.toProject(created.project()));
-  }
-
-  private static boolean matchesQuery(Project project, String query) {
-    String text = CatalogNames.formatFullName(project) + "\n" + project.getDescription();
-    return text.toLowerCase(Locale.ROOT).contains(query);
   }
 }

@@ -14,6 +14,7 @@ import dev.legate.server.merge.MergeCheck;
 import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import java.io.IOException;
@@ -39,6 +40,13 @@ public final class ConversationPages {
   public void registerRoutes(Routes routes) {
     routes.get(PATH, RULE, ReviewContext.createHandler(store, this::showConversation));
     routes.get(PATH + "/commits", RULE, ReviewContext.createHandler(store, this::showRevisions));
+    routes.get(PATH + "/updates", RULE, ReviewContext.createHandler(store, this::showUpdates));
+  }
+
+  private void showUpdates(RequestContext request, ReviewContext context) {
+    long renderedVersion = Form.fromQuery(request).getLong("version");
+    pages.render(
+        request, "review/updates", Map.of("context", context, "renderedVersion", renderedVersion));
   }
 
   private void showConversation(RequestContext request, ReviewContext context) throws IOException {

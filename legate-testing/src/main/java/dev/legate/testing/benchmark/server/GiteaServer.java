@@ -63,6 +63,19 @@ final class GiteaServer {
                 "--raw")
             .strip();
     peer.setToken(token);
+    // The web pages accept only a password.
+    peer.run(
+        "gitea",
+        "admin",
+        "user",
+        "change-password",
+        "--config",
+        config,
+        "--username",
+        user.login(),
+        "--password",
+        token,
+        "--must-change-password=false");
     RestClient api = new RestClient(peer.getUrl(), token);
     return peer.awaitServer(
         name -> api.post("/api/v1/user/repos", Map.of("name", name, "private", true)));

@@ -1,0 +1,2 @@
+/** Benchmarks of the web pages. */
+package dev.legate.testing.benchmark.web;
