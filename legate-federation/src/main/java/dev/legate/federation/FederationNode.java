@@ -181,6 +181,11 @@ public final class FederationNode implements Federation, AutoCloseable {
     calls.register(method, handler);
   }
 
+  /** Returns when this site and {@code otherSite} have applied each other's records so far. */
+  public void synchronize(String otherSite, long projectId) {
+    calls.synchronize(otherSite, projectId);
+  }
+
   public LeaseDefaults leaseDefaults() {
     return leaseDefaults;
   }

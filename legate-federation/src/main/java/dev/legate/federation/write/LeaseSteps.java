@@ -5,13 +5,11 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import com.google.protobuf.Empty;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LogState;
-import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.site.LocalSite;
@@ -20,9 +18,6 @@ import java.util.List;
 
 /** Starts grants, recalls and releases, none of them while the other site is disconnected. */
 public final class LeaseSteps {
-  /** Does nothing, but like every call it returns after the streams have caught up both ways. */
-  private static final SiteMethod<Empty, Empty> SYNCHRONIZE =
-      new SiteMethod<>("Synchronize", Empty.parser(), Empty.parser());
 
   private final LocalSite site;
   private final Links links;
@@ -41,7 +36,6 @@ public final class LeaseSteps {
     this.handoffs = handoffs;
     this.streams = streams;
     this.calls = calls;
-    calls.register(SYNCHRONIZE, (_, _, request) -> request);
   }
 
   static boolean isStep(Command command) {
@@ -79,7 +73,7 @@ public final class LeaseSteps {
     }
     // A replica releases in the commit that applies the recall.
     for (String owner : scopesByOwner.keySet()) {
-      calls.call(owner, projectId, SYNCHRONIZE, Empty.getDefaultInstance());
+      calls.synchronize(owner, projectId);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.legate.federation.write;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -34,6 +35,9 @@ public final class SiteCalls {
   private static final SiteMethod<CallRequest, BytesValue> START_CALL =
       new SiteMethod<>("StartCall", CallRequest.parser(), BytesValue.parser());
 
+  private static final SiteMethod<Empty, Empty> SYNCHRONIZE =
+      new SiteMethod<>("Synchronize", Empty.parser(), Empty.parser());
+
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
@@ -46,6 +50,7 @@ public final class SiteCalls {
     this.transport = transport;
     this.streams = streams;
     this.watcher = watcher;
+    methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
     transport.register(
         START_CALL,
@@ -65,6 +70,11 @@ public final class SiteCalls {
     BytesValue body =
         transport.sendToLocalHolder(projectId, START_CALL, createRequest(callee, method, request));
     return Messages.parse(method.responseParser(), body.getValue());
+  }
+
+  /** Returns when each site has applied what the other had of the project. */
+  public void synchronize(String callee, long projectId) {
+    call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance());
   }
 
   CallRequest createRequest(String callee, SiteMethod<?, ?> method, Message request) {

@@ -5,10 +5,13 @@ import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.ref.RefNames;
-import dev.legate.federation.Federation;
+import dev.legate.federation.FederationNode;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -34,9 +37,9 @@ final class LeaseRoutes {
   }
 
   private final SiteCluster cluster;
-  private final Federation federation;
+  private final FederationNode federation;
 
-  LeaseRoutes(SiteCluster cluster, Federation federation) {
+  LeaseRoutes(SiteCluster cluster, FederationNode federation) {
     this.cluster = cluster;
     this.federation = federation;
   }
@@ -110,7 +113,12 @@ final class LeaseRoutes {
     String scope = parseScope(body.scope());
     // The move goes first: if it is refused, the request has changed nothing.
     moveLease(request, scope, body.requireSite());
-    setPin(request, scope, body.requireSite());
+    try {
+      setPin(request, scope, body.requireSite());
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException(
+          "%s was moved, but not pinned: %s".formatted(scope, e.getMessage()), e);
+    }
     explain(request, scope);
   }
 
@@ -120,11 +128,26 @@ final class LeaseRoutes {
     explain(request, scope);
   }
 
+  /** Succeeds only once {@code site} can write: a grant into an undetected cut has no writer. */
   private void moveLease(RequestContext request, String scope, String site) {
     Lease.Builder grant = Lease.newBuilder().setScope(scope).setSite(site);
-    requireAccepted(
-        federation.execute(
-            request.access().newCommand(request.requestId()).setGrantLease(grant).build()));
+    CommandResult result =
+        requireAccepted(
+            federation.execute(
+                request.access().newCommand(request.requestId()).setGrantLease(grant).build()));
+    if (site.equals(result.getSite())) {
+      return;
+    }
+    try {
+      federation.synchronize(site, request.access().projectId());
+    } catch (RefusedException e) {
+      if (result.getSequence() == 0) {
+        throw e;
+      }
+      throw new OutcomeUnknownException(
+          "%s was granted, but %s has not confirmed it: %s".formatted(scope, site, e.getMessage()),
+          e);
+    }
   }
 
   private void setPin(RequestContext request, String scope, String site) {
