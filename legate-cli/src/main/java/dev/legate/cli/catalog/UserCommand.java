@@ -85,7 +85,8 @@ public final class UserCommand {
               paramLabel = "SCOPE",
               split = ",",
               defaultValue = "repo,user",
-              description = "read:repo, repo, user, admin:org, site_admin. Default: repo,user.")
+              description =
+                  "read:repo, repo, user, admin:org, metrics, site_admin. Default: repo,user.")
           List<String> scopes,
       @Option(
               names = "--days",

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.tls.CertificateAuthority;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.tls.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,6 +45,22 @@ public final class CertificateCommand {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
     printLine("Wrote the certificate and key of %s to %s".formatted(node, outputDirectory));
+  }
+
+  @Command(
+      name = "renew",
+      description =
+          "Replace the key and certificate in each directory. Restart the nodes one at a time.")
+  void renewCertificates(
+      @Option(names = "--authority", required = true, paramLabel = "DIRECTORY") Path authority,
+      @Parameters(paramLabel = "NODE_DIRECTORY", arity = "1..*") List<Path> directories)
+      throws IOException {
+    for (Path directory : directories) {
+      NodeIdentity identity = TlsFiles.inDirectory(directory).readIdentity();
+      TlsFiles renewed =
+          CertificateAuthority.load(authority).issue(identity.site(), identity.node(), directory);
+      printLine("Renewed %s until %s".formatted(identity.node(), renewed.readExpiry()));
+    }
   }
 
   private void printLine(String line) {

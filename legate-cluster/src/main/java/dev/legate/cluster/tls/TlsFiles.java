@@ -10,6 +10,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -33,6 +34,10 @@ public record TlsFiles(Path authority, Path certificate, Path privateKey) {
     return NodeIdentity.of(readCertificates(certificate)[0])
         .orElseThrow(
             () -> new IOException(certificate + " lacks a DNS name NODE.SITE.legate.internal"));
+  }
+
+  public Instant readExpiry() throws IOException {
+    return readCertificates(certificate)[0].getNotAfter().toInstant();
   }
 
   /** Returns a context that presents the node's certificate and trusts only {@link #authority}. */

@@ -22,10 +22,15 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
   }
 
   public void requireSiteAdmin() {
+    requireSiteAdmin(TokenScope.SITE_ADMIN);
+  }
+
+  /** Requires an administrator of the installation, with a credential that has {@code scope}. */
+  public void requireSiteAdmin(TokenScope scope) {
     if (!user.getSiteAdmin()) {
       throw new RefusedException(Code.FORBIDDEN, login() + " is not a site administrator");
     }
-    requireScope(TokenScope.SITE_ADMIN);
+    requireScope(scope);
   }
 
   public void requireScope(TokenScope scope) {

@@ -16,6 +16,8 @@ public enum TokenScope {
   USER("user"),
   /** Manage the organizations that the user owns. */
   ADMIN_ORG("admin:org"),
+  /** Read the metrics, if the user is an administrator of the installation. */
+  METRICS("metrics"),
   /** Act as an administrator of the installation, if the user is one. */
   SITE_ADMIN("site_admin");
 
@@ -29,6 +31,7 @@ public enum TokenScope {
           .put("repo", ImmutableSet.of(READ_REPO, REPO))
           .put("user", ImmutableSet.of(USER))
           .put("admin:org", ImmutableSet.of(ADMIN_ORG))
+          .put("metrics", ImmutableSet.of(METRICS))
           .put("site_admin", ALL)
           .put("admin:public_key", ImmutableSet.of(USER))
           .put("write:public_key", ImmutableSet.of(USER))

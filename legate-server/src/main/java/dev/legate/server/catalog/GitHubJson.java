@@ -11,7 +11,6 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.RequestContext;
-import java.net.URI;
 import java.time.Instant;
 import java.util.Base64;
 
@@ -71,10 +70,6 @@ public final class GitHubJson {
 
   public static GitHubJson from(RequestContext request) {
     return new GitHubJson(request.baseUrl(), request.sshBaseUrl());
-  }
-
-  public static GitHubJson forBaseUrl(String baseUrl) {
-    return new GitHubJson(baseUrl, "ssh://git@" + URI.create(baseUrl).getHost());
   }
 
   public static ObjectNode createObject() {

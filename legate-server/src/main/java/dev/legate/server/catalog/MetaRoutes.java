@@ -5,14 +5,16 @@ import static dev.legate.server.http.AccessRule.AUTHENTICATED;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
 
-/** The routes by which GitHub clients recognize a server. */
+/** The routes by which clients recognize a server and learn its API. */
 final class MetaRoutes {
   /** The version of GitHub Enterprise Server whose schemas the responses satisfy. */
   private static final String COMPATIBLE_VERSION = "3.19.0";
@@ -48,6 +50,7 @@ final class MetaRoutes {
     routes.get("/api/v3", AUTHENTICATED, MetaRoutes::getRoot);
     routes.get("/api/v3/meta", AUTHENTICATED, MetaRoutes::getMeta);
     routes.get("/api/v3/rate_limit", AUTHENTICATED, this::getRateLimit);
+    routes.get("/api/legate/v1/openapi.yaml", AUTHENTICATED, MetaRoutes::getOpenApiDocument);
   }
 
   private static void getRoot(RequestContext request) {
@@ -61,6 +64,13 @@ final class MetaRoutes {
         Json.object()
             .put("verifiable_password_authentication", false)
             .put("installed_version", COMPATIBLE_VERSION));
+  }
+
+  private static void getOpenApiDocument(RequestContext request) throws IOException {
+    request
+        .http()
+        .contentType("application/yaml")
+        .result(Resources.toByteArray(Resources.getResource(MetaRoutes.class, "/openapi.yaml")));
   }
 
   private void getRateLimit(RequestContext request) {

@@ -67,8 +67,7 @@ final class ProjectListRoutes {
         .limit(page.size())
         .map(project -> json.renderProject(project).put("score", 1))
         .forEach(result.putArray("items")::add);
-    // The first call sets the Link header; the second replaces its body.
-    request.respondSlice(List.of(), page.offset() + page.size() < matches.size());
+    request.setPageLinks(matches.size());
     request.respond(result);
   }
 

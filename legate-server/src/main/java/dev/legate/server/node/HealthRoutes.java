@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
@@ -19,7 +20,7 @@ final class HealthRoutes {
   void register(Routes routes) {
     routes.get("/healthz", AccessRule.PUBLIC, request -> request.http().result("ok\n"));
     routes.get("/readyz", AccessRule.PUBLIC, this::reportReadiness);
-    routes.get("/metrics", AccessRule.SITE_ADMIN, this::scrapeMetrics);
+    routes.get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);
   }
 
   private void reportReadiness(RequestContext request) {
@@ -31,6 +32,7 @@ final class HealthRoutes {
   }
 
   private void scrapeMetrics(RequestContext request) {
+    request.principal().requireSiteAdmin(TokenScope.METRICS);
     request.http().contentType("text/plain; version=0.0.4; charset=utf-8").result(meters.scrape());
   }
 }

@@ -3,6 +3,7 @@ package dev.legate.server.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
+import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.federation.FederationNode;
 import dev.legate.server.audit.AuditModule;
 import dev.legate.server.catalog.CatalogModule;
@@ -20,6 +21,7 @@ import dev.legate.server.ssh.SshModule;
 import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -163,13 +165,17 @@ public final class LegateNode implements AutoCloseable {
     Uninterruptibles.sleepUninterruptibly(config.http().drainDelay());
   }
 
-  private PrometheusMeterRegistry createMeterRegistry() {
+  private PrometheusMeterRegistry createMeterRegistry() throws IOException {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     new JvmMemoryMetrics().bindTo(meters);
     closeOnStop(new JvmGcMetrics()).bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     new FileDescriptorMetrics().bindTo(meters);
     new UptimeMetrics().bindTo(meters);
+    long expirySeconds =
+        TlsFiles.inDirectory(config.certificateDirectory()).readExpiry().getEpochSecond();
+    Gauge.builder("legate.certificate.expiry.timestamp.seconds", () -> expirySeconds)
+        .register(meters);
     return meters;
   }
 

@@ -76,7 +76,7 @@ final class EventEnqueuer {
 
   /** Completes {@code event} with the fields that all events share. */
   DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event) {
-    GitHubJson json = GitHubJson.forBaseUrl(hook.getBaseUrl());
+    GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
     ObjectNode payload = event.payload();
     payload.set(
         "repository",
@@ -141,7 +141,8 @@ final class EventEnqueuer {
     if (record.getChangesList().stream().filter(Change::hasRef).count() <= MAX_REFS_PER_RECORD) {
       for (WebhookEvent.Source source : sources) {
         events.addAll(
-            source.createEvents(GitHubJson.forBaseUrl(hook.getBaseUrl()), project, handle, record));
+            source.createEvents(
+                new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl()), project, handle, record));
       }
     }
     return events;

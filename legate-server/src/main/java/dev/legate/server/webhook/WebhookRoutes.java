@@ -85,7 +85,10 @@ final class WebhookRoutes {
   private void createHook(RequestContext request) {
     Webhook hook =
         webhooks.createHook(
-            getTarget(request), request.readBody(HookBody.class).toSettings(), request.baseUrl());
+            getTarget(request),
+            request.readBody(HookBody.class).toSettings(),
+            request.baseUrl(),
+            request.sshBaseUrl());
     request.respond(201, renderHook(request, hook));
   }
 

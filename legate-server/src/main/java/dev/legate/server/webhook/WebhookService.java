@@ -123,9 +123,9 @@ public final class WebhookService {
                 "webhook %d not found at site %s".formatted(hookId, cluster.site())));
   }
 
-  /** Creates a hook whose payloads link to {@code baseUrl}. */
+  /** Creates a hook whose payloads link to {@code baseUrl} and {@code sshBaseUrl}. */
   @CanIgnoreReturnValue
-  public Webhook createHook(Target target, Settings settings, String baseUrl) {
+  public Webhook createHook(Target target, Settings settings, String baseUrl, String sshBaseUrl) {
     if (listHooks(target).size() >= MAX_HOOKS_PER_TARGET) {
       throw new RefusedException(
           Code.INVALID, "the limit of %d webhooks is reached".formatted(MAX_HOOKS_PER_TARGET));
@@ -134,6 +134,7 @@ public final class WebhookService {
         Webhook.newBuilder()
             .setTargetId(target.id)
             .setBaseUrl(baseUrl)
+            .setSshBaseUrl(sshBaseUrl)
             .addEvents("push")
             .setActive(true)
             .setCreatedAtMillis(clock.millis())

@@ -10,6 +10,7 @@ import dev.legate.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +45,9 @@ final class WebhookReceiver implements AutoCloseable {
   }
 
   WebhookReceiver() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::receive);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
     server.start();
   }
 

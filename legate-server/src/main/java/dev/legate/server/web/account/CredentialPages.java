@@ -46,6 +46,7 @@ public final class CredentialPages {
       case REPO -> "Use all your permissions in projects";
       case USER -> "Manage your tokens and keys";
       case ADMIN_ORG -> "Manage your organizations";
+      case METRICS -> "Read the metrics, if you administer the installation";
       case SITE_ADMIN -> "Administer the installation";
     };
   }

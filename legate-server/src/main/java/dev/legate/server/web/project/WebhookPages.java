@@ -51,7 +51,11 @@ public final class WebhookPages {
 
   private void createHook(RequestContext request) {
     Webhook hook =
-        webhooks.createHook(Target.of(request.access()), parseSettings(request), request.baseUrl());
+        webhooks.createHook(
+            Target.of(request.access()),
+            parseSettings(request),
+            request.baseUrl(),
+            request.sshBaseUrl());
     redirectToHook(request, hook.getId());
   }
 

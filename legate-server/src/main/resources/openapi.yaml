@@ -1,0 +1,1479 @@
+openapi: 3.1.0
+info:
+  title: Legate API
+  version: "1"
+  description: >-
+    What GitHub's REST API, which Legate serves under /api/v3, has no name for. `x-access` is the
+    least that a caller needs: `authenticated`, `site_admin`, or a permission in the project.
+servers:
+  - url: /api/legate/v1
+security:
+  - token: []
+paths:
+  /status:
+    get:
+      operationId: getStatus
+      summary: Show this site's links and what it has yet to deliver
+      tags: [Sites]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites:
+    get:
+      operationId: listSites
+      summary: List the sites of the installation
+      tags: [Sites]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    put:
+      operationId: addSite
+      summary: Add a replica, given the RPC address of each of its nodes by name
+      tags: [Sites]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                addresses: {type: object, additionalProperties: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/retire:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: retireSite
+      summary: Revoke a replica's leases for good. `confirm` repeats its name
+      tags: [Sites]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [confirm]
+              properties:
+                confirm: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/verify:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: verifySite
+      summary: Compare the refs of the next projects with a peer. An empty list is the end
+      tags: [Sites]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Verification"}}
+        default: {$ref: "#/components/responses/Error"}
+  /recovery:
+    post:
+      operationId: startRecovery
+      summary: Recover this site's lost records from its peers after a rollback
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "202":
+          description: Started
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  recovering: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /nodes:
+    get:
+      operationId: listNodes
+      summary: List this site's nodes
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addNode
+      summary: Add a running node with an empty data directory
+      tags: [Nodes]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NodeAddress"}
+      responses:
+        "202":
+          description: Started
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /nodes/{node}:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    delete:
+      operationId: removeNode
+      summary: Move a node's shards away, then remove it
+      tags: [Nodes]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/force"
+      responses:
+        "202":
+          description: Started
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /nodes/{node}/replacement:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: replaceNode
+      summary: Add a running node and remove this one
+      tags: [Nodes]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NodeAddress"}
+      responses:
+        "202":
+          description: Started
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /backup:
+    post:
+      operationId: createBackup
+      summary: Download a backup of this site
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/zip: {}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/ref-history:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listRefHistory
+      summary: List the updates of a ref, oldest first
+      tags: [Replication]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/ref"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/RefUpdate"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/outbox:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: getOutbox
+      summary: Show what each peer has yet to receive
+      tags: [Replication]
+      x-access: read
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outbox"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/outbox/resume:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: resumeStreams
+      summary: Retry a stopped stream. Needs a site administrator
+      tags: [Replication]
+      x-access: admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outbox"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/number-reserves:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listNumberReserves
+      summary: List the unused review numbers of each site
+      tags: [Replication]
+      x-access: read
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/number-reserves/{site}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/site"
+    put:
+      operationId: reserveNumbers
+      summary: Top up a site's review numbers
+      tags: [Replication]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [count]
+              properties:
+                count: {type: integer}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/review-numbers/skip:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: skipReviewNumbers
+      summary: Keep new review numbers above those of an imported history
+      tags: [Replication]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [through]
+              properties:
+                through: {type: integer}
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listLeases
+      summary: List the rows of the lease table
+      tags: [Leases]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/owningSite"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Lease"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases/explain:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: explainLease
+      summary: Show which site owns a name, and why
+      tags: [Leases]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/scope"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases/grant:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: grantLease
+      summary: Move a scope to a site
+      tags: [Leases]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [scope, site]
+              properties:
+                scope: {type: string}
+                site: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases/recall:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: recallLease
+      summary: Move a scope to the primary
+      tags: [Leases]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [scope]
+              properties:
+                scope: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases/pin:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: pinLease
+      summary: Move a scope to a site and stop automatic moves
+      tags: [Leases]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [scope, site]
+              properties:
+                scope: {type: string}
+                site: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/leases/unpin:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    post:
+      operationId: unpinLease
+      summary: Let a scope move automatically again
+      tags: [Leases]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [scope]
+              properties:
+                scope: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /orgs/{org}/lease-defaults:
+    parameters:
+      - $ref: "#/components/parameters/org"
+    get:
+      operationId: listLeaseDefaults
+      summary: List the default owners of scopes in an organization
+      tags: [Leases]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/LeaseDefault"}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putLeaseDefault
+      summary: Grant a scope in all existing and future projects
+      tags: [Leases]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/LeaseDefault"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LeaseDefault"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteLeaseDefault
+      summary: Stop applying a default to new projects
+      tags: [Leases]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/scope"
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /reviews:
+    get:
+      operationId: searchReviews
+      summary: Search the reviews of all readable projects
+      tags: [Reviews]
+      x-access: authenticated
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ReviewList"}
+        default: {$ref: "#/components/responses/Error"}
+  /dashboard:
+    get:
+      operationId: getDashboard
+      summary: List the reviews that concern the caller
+      tags: [Reviews]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  your_turn: {$ref: "#/components/schemas/ReviewList"}
+                  outgoing: {$ref: "#/components/schemas/ReviewList"}
+                  incoming: {$ref: "#/components/schemas/ReviewList"}
+                  recently_closed: {$ref: "#/components/schemas/ReviewList"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: getReview
+      summary: Show a review with its owning site and merge blockers
+      tags: [Reviews]
+      x-access: read
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Review"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/revisions:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: listRevisions
+      summary: List revisions
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Revision"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/revisions/{revision}/files:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+      - $ref: "#/components/parameters/revision"
+    get:
+      operationId: listRevisionFiles
+      summary: List changed files, as GitHub's diff entries
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/events:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: listReviewEvents
+      summary: List the timeline
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/ReviewEvent"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/threads:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: listThreads
+      summary: List comment threads at their positions in a revision
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/atRevision"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Thread"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/threads/{id}/resolution:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: resolveThread
+      summary: Resolve a thread
+      tags: [Reviews]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: reopenThread
+      summary: Reopen a thread
+      tags: [Reviews]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/attention/{login}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+      - $ref: "#/components/parameters/login"
+    put:
+      operationId: addAttention
+      summary: Add a user to the attention set
+      tags: [Reviews]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeAttention
+      summary: Remove a user from the attention set
+      tags: [Reviews]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/suggestions:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: applySuggestions
+      summary: Commit the suggestions of comments
+      tags: [Reviews]
+      x-access: write
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [comment_ids]
+              properties:
+                comment_ids: {type: array, items: {type: integer}}
+                message: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Review"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/auto-merge:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    put:
+      operationId: enableAutoMerge
+      summary: Ask the primary to merge this revision when it is ready
+      tags: [Reviews]
+      x-access: write
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MergeOptions"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Review"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelAutoMerge
+      summary: Withdraw the request to merge when ready
+      tags: [Reviews]
+      x-access: write
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/stack:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: listStack
+      summary: List the reviews of the stack
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/ReviewSummary"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/stack/merge:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: mergeStack
+      summary: Merge the stack in order, up to this review or the first failure
+      tags: [Reviews]
+      x-access: write
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MergeOptions"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  merged: {type: array, items: {$ref: "#/components/schemas/ReviewSummary"}}
+                  failure: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/draft:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    get:
+      operationId: getDraft
+      summary: Show the caller's draft at this site
+      tags: [Drafts]
+      x-access: read
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  body: {type: string}
+                  event: {$ref: "#/components/schemas/Verdict"}
+                  comments: {type: array, items: {$ref: "#/components/schemas/DraftComment"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: discardDraft
+      summary: Discard the draft
+      tags: [Drafts]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/draft/comments:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: addDraftComment
+      summary: Add a comment or a reply to the draft
+      tags: [Drafts]
+      x-access: read
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [body]
+              properties:
+                body: {type: string}
+                commit_id: {type: string}
+                path: {type: string}
+                side: {enum: [LEFT, RIGHT]}
+                start_line: {type: integer}
+                line: {type: integer}
+                in_reply_to: {type: integer}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DraftComment"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/draft/comments/{id}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+      - $ref: "#/components/parameters/id"
+    patch:
+      operationId: editDraftComment
+      summary: Edit a draft comment
+      tags: [Drafts]
+      x-access: read
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [body]
+              properties:
+                body: {type: string}
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDraftComment
+      summary: Delete a draft comment
+      tags: [Drafts]
+      x-access: read
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/draft/publish:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: publishDraft
+      summary: Publish the draft, and return it as GitHub's pull request review
+      tags: [Drafts]
+      x-access: read
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                body: {type: string}
+                event: {$ref: "#/components/schemas/Verdict"}
+                commit_id: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /repos:
+    post:
+      operationId: createProject
+      summary: Create a project for a user or an organization
+      tags: [Projects]
+      x-access: authenticated
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                owner: {type: string}
+                name: {type: string}
+                description: {type: string}
+                visibility: {enum: [private, internal]}
+                default_branch: {type: string}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Project"}
+        default: {$ref: "#/components/responses/Error"}
+  /deleted-repos:
+    get:
+      operationId: listDeletedProjects
+      summary: List the projects that can be restored
+      tags: [Projects]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Project"}}
+        default: {$ref: "#/components/responses/Error"}
+  /deleted-repos/{id}/restore:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    post:
+      operationId: restoreProject
+      summary: Restore a deleted project as an archived one
+      tags: [Projects]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Project"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/protection-rules:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listProtectionRules
+      summary: List GitHub's branch protection objects, each with its `pattern`
+      tags: [Projects]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /users/{username}:
+    parameters:
+      - $ref: "#/components/parameters/username"
+    patch:
+      operationId: updateUser
+      summary: Change a profile or an OpenID Connect identity, and return GitHub's user
+      tags: [Accounts]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string}
+                email: {type: string}
+                external_id: {type: string}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /user/sign-in-links:
+    post:
+      operationId: createSignInLink
+      summary: Create a one-time link that signs a browser in at this site
+      tags: [Accounts]
+      x-access: authenticated
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  url: {type: string}
+                  expires_in: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /local-suspensions:
+    get:
+      operationId: listLocalSuspensions
+      summary: List the users that this site has suspended
+      tags: [Accounts]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Suspension"}}
+        default: {$ref: "#/components/responses/Error"}
+  /local-suspensions/{username}:
+    parameters:
+      - $ref: "#/components/parameters/username"
+    put:
+      operationId: suspendLocally
+      summary: Suspend a user at this site only
+      tags: [Accounts]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unsuspendLocally
+      summary: End a local suspension
+      tags: [Accounts]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /audit-log:
+    get:
+      operationId: listInstallationAudit
+      summary: List changes to accounts, projects and permissions, newest first
+      tags: [Audit]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/before"
+        - $ref: "#/components/parameters/actor"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/audit-log:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listProjectAudit
+      summary: List pushes, merges and lease changes, newest first
+      tags: [Audit]
+      x-access: admin
+      parameters:
+        - $ref: "#/components/parameters/before"
+        - $ref: "#/components/parameters/actor"
+        - $ref: "#/components/parameters/flagged"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+  /ssh-host-key:
+    get:
+      operationId: getSshHostKey
+      summary: Show this site's SSH host key
+      tags: [Server]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  key: {type: string}
+                  fingerprint: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      summary: Download this document
+      tags: [Server]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/yaml: {}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Error:
+      description: >-
+        503 `site_disconnected` is a write that was refused because of a cut. After 504
+        `outcome_unknown`, repeat the request with the same `Idempotency-Key` header.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  parameters:
+    site: {name: site, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}}
+    owner: {name: owner, in: path, required: true, schema: {type: string}}
+    repo: {name: repo, in: path, required: true, schema: {type: string}}
+    org: {name: org, in: path, required: true, schema: {type: string}}
+    number: {name: number, in: path, required: true, schema: {type: integer}}
+    revision: {name: revision, in: path, required: true, schema: {type: integer}}
+    id: {name: id, in: path, required: true, schema: {type: integer}}
+    login: {name: login, in: path, required: true, schema: {type: string}}
+    username: {name: username, in: path, required: true, schema: {type: string}}
+    page:
+      name: page
+      in: query
+      description: The page number, from 1.
+      schema: {type: integer}
+    per_page:
+      name: per_page
+      in: query
+      description: The page size, at most 100.
+      schema: {type: integer}
+    after:
+      name: after
+      in: query
+      description: The last project ID of the previous call.
+      schema: {type: integer}
+    force:
+      name: force
+      in: query
+      description: Allow a site of fewer than three nodes.
+      schema: {type: boolean}
+    ref:
+      name: ref
+      in: query
+      required: true
+      description: A branch name or a full ref name.
+      schema: {type: string}
+    scope:
+      name: scope
+      in: query
+      required: true
+      description: A branch name or prefix, or `reviews/NUMBER`.
+      schema: {type: string}
+    owningSite:
+      name: site
+      in: query
+      description: Only the leases of this site.
+      schema: {type: string}
+    q:
+      name: q
+      in: query
+      description: Qualifiers such as `is:open`, and text.
+      schema: {type: string}
+    since:
+      name: since
+      in: query
+      description: Only what the author changed after this revision.
+      schema: {type: integer}
+    atRevision:
+      name: revision
+      in: query
+      description: By default the current revision.
+      schema: {type: integer}
+    before:
+      name: before
+      in: query
+      description: Only entries below this position.
+      schema: {type: integer}
+    actor:
+      name: actor
+      in: query
+      description: Only the entries of this user.
+      schema: {type: string}
+    flagged:
+      name: flagged
+      in: query
+      description: Only writes that followed a revocation.
+      schema: {type: boolean}
+  schemas:
+    Error:
+      type: object
+      required: [message, code]
+      properties:
+        message: {type: string}
+        code: {type: string}
+        status: {type: string}
+    Status:
+      type: object
+      required: [site, role, peers]
+      properties:
+        site: {type: string}
+        role: {enum: [primary, replica]}
+        recovering: {type: boolean}
+        peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        stoppedStreams: {type: array, items: {$ref: "#/components/schemas/StoppedStream"}}
+    Peer:
+      type: object
+      required: [site, connected, pendingRecords, pendingBytes]
+      properties:
+        site: {type: string}
+        connected: {type: boolean}
+        since: {type: string, format: date-time}
+        roundTripMillis: {type: integer}
+        pendingRecords: {type: integer}
+        pendingBytes: {type: integer}
+        pendingProjects: {type: integer}
+        lagMillis: {type: integer}
+        recordsPerSecond: {type: number}
+        bytesPerSecond: {type: integer}
+        secondsRemaining: {type: [integer, "null"]}
+    StoppedStream:
+      type: object
+      properties:
+        project: {type: string}
+        reason: {type: string}
+    Sites:
+      type: object
+      properties:
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        outdatedProjects: {type: integer}
+    Site:
+      type: object
+      properties:
+        site: {type: string}
+        role: {enum: [primary, replica, retired]}
+        incarnation: {type: integer}
+    Verification:
+      type: object
+      properties:
+        id: {type: integer}
+        project: {type: string}
+        result: {type: string}
+        reason: {type: [string, "null"]}
+    NodeAddress:
+      type: object
+      required: [name, host, rpc_port, raft_port]
+      properties:
+        name: {type: string}
+        host: {type: string}
+        rpc_port: {type: integer}
+        raft_port: {type: integer}
+    Node:
+      type: object
+      allOf: [{$ref: "#/components/schemas/NodeAddress"}]
+      properties:
+        state: {type: string}
+        leaving: {type: boolean}
+        shards: {type: array, items: {type: integer}}
+        led_shards: {type: array, items: {type: integer}}
+        moving_shards: {type: array, items: {type: integer}}
+        problems: {type: array, items: {type: string}}
+    RefUpdate:
+      type: object
+      properties:
+        version: {type: integer}
+        oldId: {type: string}
+        newId: {type: string}
+        site: {type: string}
+        user: {type: string}
+        final: {type: boolean}
+        time: {type: string, format: date-time}
+    Outbox:
+      type: object
+      properties:
+        streamFault: {type: [string, "null"]}
+        retainedRecords: {type: integer}
+        applied: {type: object, additionalProperties: {type: integer}}
+        peers: {type: array, items: {$ref: "#/components/schemas/Backlog"}}
+    Backlog:
+      type: object
+      properties:
+        site: {type: string}
+        pendingRecords: {type: integer}
+        pendingBytes: {type: integer}
+    NumberReserve:
+      type: object
+      properties:
+        site: {type: string}
+        reserved: {type: integer}
+        overflow: {type: integer}
+        peakReviewsPerHour: {type: [number, "null"]}
+        reserveHours: {type: [number, "null"]}
+    Lease:
+      type: object
+      properties:
+        scope: {type: string}
+        site: {type: string}
+        matchedScope: {type: [string, "null"]}
+        epoch: {type: integer}
+        since: {type: [string, "null"], format: date-time}
+        pinnedTo: {type: [string, "null"]}
+        reason: {type: string}
+        writesHere: {enum: [local, forwarded, refused]}
+    LeaseDefault:
+      type: object
+      required: [scope, site]
+      properties:
+        scope: {type: string}
+        site: {type: string}
+        pinned: {type: boolean}
+    ReviewSummary:
+      type: object
+      properties:
+        project: {type: string}
+        number: {type: integer}
+        title: {type: string}
+        state: {enum: [open, closed, merged]}
+        draft: {type: boolean}
+        author: {type: string}
+        target: {type: string}
+        source: {type: [string, "null"]}
+        topic: {type: [string, "null"]}
+        change_id: {type: [string, "null"]}
+        revision: {type: integer}
+        head_sha: {type: string}
+        merge_commit_sha: {type: [string, "null"]}
+        html_url: {type: string}
+        labels: {type: array, items: {type: string}}
+        reviewers: {type: array, items: {type: string}}
+    ReviewList:
+      type: object
+      properties:
+        total_count: {type: integer}
+        incomplete_results: {type: boolean}
+        items: {type: array, items: {$ref: "#/components/schemas/ReviewHit"}}
+    ReviewHit:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReviewSummary"}]
+      properties:
+        updated_at: {type: string, format: date-time}
+        attention: {type: array, items: {$ref: "#/components/schemas/Attention"}}
+    Review:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReviewSummary"}]
+      properties:
+        description: {type: string}
+        owner_site: {type: string}
+        final: {type: boolean}
+        mergeable: {type: boolean}
+        blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}}
+        conflicting_paths: {type: array, items: {type: string}}
+        votes: {type: array, items: {$ref: "#/components/schemas/Vote"}}
+        attention: {type: array, items: {$ref: "#/components/schemas/Attention"}}
+        auto_merges: {type: array, items: {$ref: "#/components/schemas/AutoMerge"}}
+        duplicates: {type: array, items: {type: integer}}
+    Attention:
+      type: object
+      properties:
+        user: {type: string}
+        reason: {type: string}
+    Blocker:
+      type: object
+      properties:
+        kind: {type: string}
+        message: {type: string}
+    Vote:
+      type: object
+      properties:
+        user: {type: string}
+        verdict: {type: string}
+        revision: {type: integer}
+        validity: {type: string}
+    MergeOptions:
+      type: object
+      properties:
+        sha: {type: string}
+        merge_method: {enum: [merge, squash, rebase]}
+        commit_title: {type: string}
+        commit_message: {type: string}
+        delete_branch: {type: boolean}
+    Stamp:
+      type: object
+      properties:
+        user: {type: string}
+        created_at: {type: string, format: date-time}
+        site: {type: string}
+        final: {type: boolean}
+    AutoMerge:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Stamp"}]
+      properties:
+        revision: {type: integer}
+        merge_method: {type: string}
+    Revision:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Stamp"}]
+      properties:
+        revision: {type: integer}
+        ref: {type: string}
+        head_sha: {type: string}
+        base_sha: {type: [string, "null"]}
+        target: {type: string}
+    ReviewEvent:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Stamp"}]
+      properties:
+        kind: {type: string}
+        detail: {type: string}
+        revision: {type: integer}
+    Position:
+      type: object
+      properties:
+        path: {type: string}
+        side: {enum: [LEFT, RIGHT]}
+        start_line: {type: integer}
+        line: {type: integer}
+    Thread:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Position"}]
+      properties:
+        id: {type: integer}
+        resolved: {type: boolean}
+        original_revision: {type: integer}
+        outdated: {type: boolean}
+        comments: {type: array, items: {$ref: "#/components/schemas/Comment"}}
+    Comment:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Stamp"}]
+      properties:
+        id: {type: integer}
+        body: {type: string}
+    DraftComment:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Position"}]
+      properties:
+        id: {type: integer}
+        body: {type: string}
+        in_reply_to: {type: [integer, "null"]}
+        revision: {type: integer}
+    Project:
+      type: object
+      properties:
+        id: {type: integer}
+        full_name: {type: string}
+        clone_url: {type: string}
+        ssh_url: {type: string}
+        lifecycle: {enum: [active, archiving, archived, deleting, deleted]}
+    Suspension:
+      type: object
+      properties:
+        login: {type: string}
+    AuditEntry:
+      type: object
+      properties:
+        position: {type: integer}
+        time: {type: string, format: date-time}
+        actor: {type: [string, "null"]}
+        site: {type: string}
+        request_id: {type: string}
+        final: {type: boolean}
+        flags: {type: array, items: {type: string}}
+        events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+    AuditEvent:
+      type: object
+      required: [action]
+      properties:
+        action: {type: string}
+    Verdict: {enum: [APPROVE, REQUEST_CHANGES, COMMENT]}
