@@ -44,6 +44,10 @@ final class FileCleanup {
 
   /** Deletes the unreferenced and partial files that nobody has used since {@code cutoff}. */
   static void deleteOrphans(ProjectObjects project, Instant cutoff) throws IOException {
+    // After a long outage, an old file may belong to a committed entry that awaits its replay.
+    if (!project.getShard().hasAdvanced()) {
+      return;
+    }
     deleteUnreferenced(
         project,
         Disk.listDirectory(project.getSource().directory()),

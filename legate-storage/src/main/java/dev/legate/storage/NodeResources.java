@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import dev.legate.storage.db.Database;
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 
@@ -10,4 +11,5 @@ record NodeResources(
     Database database,
     Disk disk,
     ObjectCaches caches,
+    HeapBudget heapBudget,
     StorageMeters meters) {}

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Ints;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.Keyspace;
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -18,6 +20,7 @@ public final class NodeStore implements AutoCloseable {
   /** Covers the keys and values of the database, the files and the snapshot stream. */
   static final int FORMAT_VERSION = 1;
 
+  private static final Duration HEAP_BUDGET_TIMEOUT = Duration.ofMinutes(2);
   private static final byte[] FORMAT_VERSION_KEY = "format-version".getBytes(UTF_8);
 
   private final Path directory;
@@ -48,6 +51,7 @@ public final class NodeStore implements AutoCloseable {
               database,
               disk,
               new ObjectCaches(config.objectCacheBytes()),
+              new HeapBudget(HeapBudget.DEFAULT_OBJECT_COUNT, HEAP_BUDGET_TIMEOUT),
               StorageMeters.register(meters, database, disk)));
     } catch (IOException | RuntimeException e) {
       database.close();

@@ -8,6 +8,7 @@ import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
 import dev.legate.storage.ingest.ConnectivityCheck;
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
@@ -73,20 +74,20 @@ public final class ProjectObjects {
     resources.disk().requireSpaceForUpload();
     Timer.Sample sample = Timer.start();
     ObjectPayload.Builder payload = newPayload();
-    var check = new ConnectivityCheck();
+    HeapBudget.Reservation reservation = resources.heapBudget().newReservation();
+    var staged = new StagedPack(source);
     try (TieredObjectReader store = source.newReader()) {
-      StagedPack staged =
-          PackReceiver.receive(source, store, pack, resources.config().maxPackBytes(), check);
-      try {
-        check
-            .findRequiredIds(source, store, staged, tips)
-            .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
-      } catch (IOException | RuntimeException e) {
-        staged.close();
-        throw e;
-      }
+      var check = new ConnectivityCheck(reservation);
+      PackReceiver.receive(staged, store, pack, resources.config().maxPackBytes(), check);
+      check
+          .findRequiredIds(source, store, staged, tips)
+          .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
       sample.stop(resources.meters().ingests());
-      return new Quarantine(source, staged, payload.build());
+      return new Quarantine(source, staged, reservation, payload.build());
+    } catch (IOException | RuntimeException e) {
+      reservation.close();
+      staged.close();
+      throw e;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import java.util.ArrayList;
@@ -19,9 +20,6 @@ sealed interface RepackPlan {
 
   int MAX_PACK_COUNT = 12;
   long MAX_HOT_BYTES = 8 << 20;
-
-  /** A full repack keeps every object's ID and bookkeeping on the heap. */
-  long MAX_FULL_REPACK_OBJECT_COUNT = Runtime.getRuntime().maxMemory() / 768;
 
   record None() implements RepackPlan {}
 
@@ -62,9 +60,16 @@ sealed interface RepackPlan {
   }
 
   static boolean fitsInHeap(ObjectManifest manifest) {
-    return manifest.getHotObjectCount()
-            + manifest.getPacksList().stream().mapToLong(PackInfo::getObjectCount).sum()
-        <= MAX_FULL_REPACK_OBJECT_COUNT;
+    return countObjects(manifest) <= HeapBudget.DEFAULT_OBJECT_COUNT;
+  }
+
+  /** Returns an upper bound: packs can overlap. */
+  static long countObjects(ObjectManifest manifest) {
+    return manifest.getHotObjectCount() + countObjects(manifest.getPacksList());
+  }
+
+  static long countObjects(List<PackInfo> packs) {
+    return packs.stream().mapToLong(PackInfo::getObjectCount).sum();
   }
 
   /** Returns the fewest packs to merge so that each other pack weighs twice all smaller ones. */
@@ -77,7 +82,7 @@ sealed interface RepackPlan {
     for (int index = 0; index < ascending.size(); index++) {
       PackInfo pack = ascending.get(index);
       objectCount += pack.getObjectCount();
-      if (getWeight(pack) < 2 * smallerWeight && objectCount <= MAX_FULL_REPACK_OBJECT_COUNT) {
+      if (getWeight(pack) < 2 * smallerWeight && objectCount <= HeapBudget.DEFAULT_OBJECT_COUNT) {
         count = index + 1;
       }
       smallerWeight += getWeight(pack);

@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.proto.ObjectManifest;
@@ -19,7 +20,7 @@ final class Repacker {
   private final NodeResources resources;
   private final IoBudget budget;
 
-  /** Limits the heap that full repacks use, and leaves a thread for incremental ones. */
+  /** Leaves a thread for incremental repacks. */
   private final Semaphore fullRepackPermit = new Semaphore(1);
 
   Repacker(NodeResources resources, IoBudget budget) {
@@ -29,16 +30,22 @@ final class Repacker {
 
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
   void repack(ProjectObjects project) throws IOException {
-    switch (RepackPlan.choose(
-        project.getSource().tables().getManifest(), resources.config().repackObjectCount())) {
-      case RepackPlan.None _ -> {}
-      case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
-      case RepackPlan.Full _ -> {
-        if (fullRepackPermit.tryAcquire()) {
-          try {
-            repackFully(project);
-          } finally {
-            fullRepackPermit.release();
+    ObjectManifest manifest = project.getSource().tables().getManifest();
+    try (HeapBudget.Reservation reservation = resources.heapBudget().newReservation()) {
+      switch (RepackPlan.choose(manifest, resources.config().repackObjectCount())) {
+        case RepackPlan.None _ -> {}
+        case RepackPlan.Incremental(List<PackInfo> packs) -> {
+          reservation.require(RepackPlan.countObjects(packs));
+          repackIncrementally(project, packs);
+        }
+        case RepackPlan.Full _ -> {
+          if (fullRepackPermit.tryAcquire()) {
+            try {
+              reservation.require(RepackPlan.countObjects(manifest));
+              repackFully(project);
+            } finally {
+              fullRepackPermit.release();
+            }
           }
         }
       }

@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.io.Spool;
@@ -114,15 +115,16 @@ final class Scrubber {
     ObjectSource source = project.getSource();
     PackInfo replacement;
     try (Spool copy = resources.disk().newFileSpool();
-        ObjectReader store = source.newReader()) {
+        ObjectReader store = source.newReader();
+        var pack = new StagedPack(source);
+        HeapBudget.Reservation reservation = resources.heapBudget().newReservation()) {
+      reservation.require(RepackPlan.countObjects(source.tables().getManifest()));
       requireRepairSource()
           .copyAllObjects(
               shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), copy);
-      try (StagedPack pack =
-          PackReceiver.receive(
-              source, store, copy.openRange(0, copy.size()), Long.MAX_VALUE, (_, _, _) -> {})) {
-        replacement = pack.publish();
-      }
+      PackReceiver.receive(
+          pack, store, copy.openRange(0, copy.size()), Long.MAX_VALUE, (_, _, _) -> {});
+      replacement = pack.publish();
     }
     boolean replaced =
         shard.updateManifest(

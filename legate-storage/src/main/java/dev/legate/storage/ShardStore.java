@@ -45,6 +45,7 @@ public final class ShardStore {
   /** Held shared by snapshot transfers, and exclusively while a file is deleted. */
   private final ReadWriteLock fileDeletionLock = new ReentrantReadWriteLock();
 
+  private final LogPosition initialPosition;
   private volatile ShardKeyspaces keyspaces;
   private volatile LogPosition appliedPosition;
   private volatile LogPosition durablePosition;
@@ -61,6 +62,7 @@ public final class ShardStore {
     appliedPosition = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
     // RocksDB flushes what it recovers from its write-ahead log.
     durablePosition = appliedPosition;
+    initialPosition = appliedPosition;
   }
 
   /** Reads the latest state. Successive reads may see different commits. */
@@ -164,6 +166,11 @@ public final class ShardStore {
 
   KeyValueReader getObjectReader() {
     return objectReader;
+  }
+
+  /** Returns whether the replica has applied anything since the store was opened. */
+  boolean hasAdvanced() {
+    return !appliedPosition.equals(initialPosition);
   }
 
   /** Returns how often the whole state has been replaced since the store was opened. */

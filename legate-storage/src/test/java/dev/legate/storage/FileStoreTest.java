@@ -63,6 +63,17 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
+  void keepsOrphansUntilTheLogIsReplayed() throws IOException {
+    node.objects.files().receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    node.close();
+    node = new TestNode(node.directory);
+
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+
+    assertThat(node.objects.files().has(FILE)).isTrue();
+  }
+
+  @Test
   void keepsRepackedFileUntilItsPayloadIsTrimmedAndLfsFileForever() throws IOException {
     FileStore files = node.objects.files();
     files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));

@@ -1,13 +1,16 @@
 package dev.legate.server.ssh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.core.RefusedException;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.proto.Credential;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
+import org.apache.sshd.common.SshConstants;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
 import org.apache.sshd.common.mac.BuiltinMacs;
@@ -55,11 +59,7 @@ final class SshListener implements Closeable {
     server.setUserAuthFactories(List.of(UserAuthPublicKeyFactory.INSTANCE));
     // SSHD calls this again right before it verifies a signature, so the last key is the proven
     // one.
-    server.setPublickeyAuthenticator((_, key, session) -> {
-      Optional<Principal> principal = authenticator.authenticateSshKey(key);
-      principal.ifPresent(found -> session.setAttribute(CREDENTIAL, found.credential()));
-      return principal.isPresent();
-    });
+    server.setPublickeyAuthenticator((_, key, session) -> acceptKey(authenticator, key, session));
     server.setChannelFactories(List.of(ChannelSessionFactory.INSTANCE));
     server.setForwardingFilter(RejectAllForwardingFilter.INSTANCE);
     server.setCommandFactory(this::createCommand);
@@ -80,6 +80,23 @@ final class SshListener implements Closeable {
     executor.shutdown();
     var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, config.stopTimeout());
     server.stop();
+  }
+
+  private static boolean acceptKey(Authenticator authenticator, PublicKey key, Session session) {
+    try {
+      Optional<Principal> principal = authenticator.authenticateSshKey(key);
+      principal.ifPresent(found -> session.setAttribute(CREDENTIAL, found.credential()));
+      return principal.isPresent();
+    } catch (RefusedException unavailable) {
+      // "Permission denied" would send the user to look for a problem with the key.
+      try {
+        session.disconnect(
+            SshConstants.SSH2_DISCONNECT_SERVICE_NOT_AVAILABLE, unavailable.getMessage());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return false;
+    }
   }
 
   private ChannelCommand createCommand(ChannelSession channel, String commandLine) {

@@ -32,6 +32,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -74,6 +75,8 @@ public final class Database implements AutoCloseable {
   /** Throws {@link CorruptDataException} if the database is, or has been found, corrupt. */
   public Database(Path directory, long cacheBytes) throws IOException {
     corruptionMarker = directory.resolve("CORRUPT");
+    // By default each start unpacks a new copy into /tmp, which a killed process leaves behind.
+    NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
     var cache = track(new LRUCache(cacheBytes));
     DBOptions options =
@@ -101,10 +104,7 @@ public final class Database implements AutoCloseable {
                 newFamilyOptions(cache, cacheBytes)
                     .setCompressionType(CompressionType.NO_COMPRESSION)));
     try {
-      rocks =
-          track(
-              RocksDB.open(
-                  options, Files.createDirectories(directory).toString(), descriptors, families));
+      rocks = track(RocksDB.open(options, directory.toString(), descriptors, families));
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
       if (isCorruption(e)) {

@@ -58,12 +58,23 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
   private final ObjectValidator validator = new ObjectValidator();
   private final ObjectIdOwnerMap<Referent> referentsById = new ObjectIdOwnerMap<>();
   private final List<Referent> referents = new ArrayList<>();
+  private final HeapBudget.Reservation reservation;
   private int oldTreeBudget;
 
+  public ConnectivityCheck(HeapBudget.Reservation reservation) {
+    this.reservation = reservation;
+  }
+
   @Override
-  public void onObject(ObjectId id, int type, byte[] content) {
+  public void onHeader(long objectCount) throws IOException {
+    reservation.require(objectCount);
+  }
+
+  @Override
+  public void onObject(ObjectId id, int type, byte[] content) throws IOException {
     validator.validate(
         id, type, content, (referent, referentType, _) -> addReferent(referent, referentType, id));
+    reservation.require(referents.size());
     if (type == OBJ_TREE) {
       oldTreeBudget += OLD_TREES_PER_NEW_TREE;
     }

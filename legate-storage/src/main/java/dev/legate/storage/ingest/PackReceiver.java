@@ -6,7 +6,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.pack.EntryHeader;
-import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,15 +22,13 @@ import org.eclipse.jgit.util.sha1.Sha1CollisionException;
  * resolved afterwards. Memory grows with the number of objects, never with their sizes.
  */
 public final class PackReceiver {
-  /** Allows for the entry, its referent and its index record, and for the rest of the server. */
-  private static final long HEAP_BYTES_PER_OBJECT = 512;
-
-  private static final long MAX_OBJECT_COUNT =
-      Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT;
 
   /** Sees each commit, tree and tag once. */
   public interface ObjectListener {
     void onObject(ObjectId id, int type, byte[] content) throws IOException;
+
+    /** Is called before the first entry is read, and may refuse the pack. */
+    default void onHeader(long objectCount) throws IOException {}
   }
 
   private final PackInput input;
@@ -54,28 +51,24 @@ public final class PackReceiver {
    *
    * @throws RefusedException if the pack is malformed or exceeds a limit
    */
-  public static StagedPack receive(
-      ObjectSource source,
+  public static void receive(
+      StagedPack pack,
       ObjectReader store,
       InputStream stream,
       long maxBytes,
       ObjectListener listener)
       throws IOException {
-    var pack = new StagedPack(source);
+
     try (var inflater = new Inflater()) {
       var receiver =
           new PackReceiver(
               new PackInput(stream, pack.getData(), maxBytes), pack, inflater, listener);
-      var resolver = new DeltaResolver(pack, source.disk(), inflater, receiver.hasher, listener);
+      var resolver = new DeltaResolver(pack, pack.getDisk(), inflater, receiver.hasher, listener);
       receiver.readEntries(resolver);
       resolver.resolveAll(store);
-      return pack;
+
     } catch (CorruptDataException | Sha1CollisionException e) {
-      pack.close();
       throw new RefusedException(Code.INVALID, "invalid pack: " + e.getMessage());
-    } catch (IOException | RuntimeException | Error e) {
-      pack.close();
-      throw e;
     }
   }
 
@@ -113,12 +106,7 @@ public final class PackReceiver {
       throw new CorruptDataException("unsupported version %d", version);
     }
     long count = Integer.toUnsignedLong(input.readInt());
-    if (count > MAX_OBJECT_COUNT) {
-      throw new RefusedException(
-          Code.INVALID,
-          "pack has %d objects and the limit is %d; push the history in several parts"
-              .formatted(count, MAX_OBJECT_COUNT));
-    }
+    listener.onHeader(count);
     return count;
   }
 

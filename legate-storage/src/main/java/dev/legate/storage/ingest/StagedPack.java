@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.core.proto.InlineObject;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
 import dev.legate.storage.io.Spool;
 import dev.legate.storage.pack.EntryHeader;
 import dev.legate.storage.pack.ObjectSource;
@@ -162,6 +163,10 @@ public final class StagedPack implements Pack, AutoCloseable {
   /** Returns the mutable set of delta bases that were read from the store. */
   Set<ObjectId> getStoredBases() {
     return storedBases;
+  }
+
+  Disk getDisk() {
+    return source.disk();
   }
 
   long getInflatedBytes() {
