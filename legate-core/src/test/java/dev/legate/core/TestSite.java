@@ -15,6 +15,7 @@ import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.UploadedCommit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +29,7 @@ public final class TestSite {
   public MemoryStore store = new MemoryStore();
   public long timeMillis = 1000;
   public int incarnation;
+  private int reviewCount;
 
   public TestSite(String name) {
     this.name = name;
@@ -65,6 +67,21 @@ public final class TestSite {
                         .setOldId(view().refs().getObjectId(refName))
                         .setNewId(formatId(commit))
                         .setFastForward(true)));
+  }
+
+  /** Returns the number of a new review. */
+  public int openReview() {
+    String id = "%020x%020x".formatted(name.hashCode(), ++reviewCount);
+    RefUpdate.Builder update = RefUpdate.newBuilder().setName("refs/for/main").setNewId(id);
+    update
+        .getReviewUploadBuilder()
+        .setTargetBranch("main")
+        .addCommits(
+            UploadedCommit.newBuilder().setId(id).setChangeId("I" + id).setSubject("Subject"));
+    return accept(
+            Command.newBuilder().setActor(ADMIN).setPush(Push.newBuilder().addUpdates(update)))
+        .getReviews(0)
+        .getNumber();
   }
 
   public void grant(String scope, TestSite site) {

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Push;
-import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReserveNumbers;
-import dev.legate.core.proto.UploadedCommit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class ReviewNumbersTest {
   private final TestSite frankfurt = new TestSite("frankfurt");
   private final TestSite bangalore = new TestSite("bangalore");
-  private int commit = 1;
 
   @BeforeEach
   void createProject() {
@@ -25,14 +21,14 @@ class ReviewNumbersTest {
 
   @Test
   void continuesInOverflowBlockAndReturnsToShortNumbers() {
-    List<Integer> numbers = IntStream.range(0, 22).mapToObj(_ -> openReview(bangalore)).toList();
+    List<Integer> numbers = IntStream.range(0, 22).mapToObj(_ -> bangalore.openReview()).toList();
     bangalore.deliverTo(frankfurt);
     frankfurt.accept(buildReserve(5));
     frankfurt.deliverTo(bangalore);
 
     assertThat(numbers).startsWith(1, 2).endsWith(20, 10_000_000, 10_000_001);
-    assertThat(openReview(bangalore)).isEqualTo(21);
-    assertThat(openReview(frankfurt)).isEqualTo(26);
+    assertThat(bangalore.openReview()).isEqualTo(21);
+    assertThat(frankfurt.openReview()).isEqualTo(26);
   }
 
   @Test
@@ -45,14 +41,14 @@ class ReviewNumbersTest {
     frankfurt.accept(buildReserve(5));
     frankfurt.deliverTo(bangalore);
 
-    assertThat(openReview(bangalore)).isEqualTo(31);
+    assertThat(bangalore.openReview()).isEqualTo(31);
   }
 
   @Test
   void movesRestoredPrimaryToUnusedSpan() {
     frankfurt.incarnation = 1;
 
-    assertThat(openReview(frankfurt)).isEqualTo(100_000_001);
+    assertThat(frankfurt.openReview()).isEqualTo(100_000_001);
   }
 
   @Test
@@ -60,28 +56,12 @@ class ReviewNumbersTest {
     frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(500));
     frankfurt.deliverTo(bangalore);
 
-    assertThat(openReview(bangalore)).isEqualTo(501);
-    assertThat(openReview(frankfurt)).isEqualTo(521);
+    assertThat(bangalore.openReview()).isEqualTo(501);
+    assertThat(frankfurt.openReview()).isEqualTo(521);
   }
 
   private static Command.Builder buildReserve(int count) {
     return Command.newBuilder()
         .setReserveNumbers(ReserveNumbers.newBuilder().setSite("bangalore").setCount(count));
-  }
-
-  private int openReview(TestSite site) {
-    String id = TestSite.formatId(++commit);
-    RefUpdate.Builder update = RefUpdate.newBuilder().setName("refs/for/main").setNewId(id);
-    update
-        .getReviewUploadBuilder()
-        .setTargetBranch("main")
-        .addCommits(
-            UploadedCommit.newBuilder().setId(id).setChangeId("I" + id).setSubject("Subject"));
-    return site.accept(
-            Command.newBuilder()
-                .setActor(TestSite.ADMIN)
-                .setPush(Push.newBuilder().addUpdates(update)))
-        .getReviews(0)
-        .getNumber();
   }
 }

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.core.TestSite;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Push;
-import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReviewRate;
-import dev.legate.core.proto.UploadedCommit;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +17,6 @@ class NumberReservationsTest {
   private final TestSite frankfurt = new TestSite("frankfurt");
   private final TestSite bangalore = new TestSite("bangalore");
   private NumberReservations policy = new NumberReservations(0);
-  private int commit = 1;
 
   @BeforeEach
   void createProject() {
@@ -83,18 +79,6 @@ class NumberReservationsTest {
 
   private int openReview(TestSite site) {
     site.timeMillis += Duration.ofHours(1).toMillis() / REVIEWS_PER_HOUR;
-    String id = TestSite.formatId(++commit);
-    RefUpdate.Builder update = RefUpdate.newBuilder().setName("refs/for/main").setNewId(id);
-    update
-        .getReviewUploadBuilder()
-        .setTargetBranch("main")
-        .addCommits(
-            UploadedCommit.newBuilder().setId(id).setChangeId("I" + id).setSubject("Subject"));
-    return site.accept(
-            Command.newBuilder()
-                .setActor(TestSite.ADMIN)
-                .setPush(Push.newBuilder().addUpdates(update)))
-        .getReviews(0)
-        .getNumber();
+    return site.openReview();
   }
 }
