@@ -6,7 +6,10 @@ import dev.legate.testing.benchmark.federation.HandoffBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
+import dev.legate.testing.benchmark.push.LargePushBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
+import dev.legate.testing.benchmark.push.MonorepoBenchmark;
+import dev.legate.testing.benchmark.push.PeakBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
 import java.time.Duration;
@@ -26,6 +29,9 @@ import picocli.CommandLine.ScopeType;
       LatencyBenchmark.class,
       PageBenchmark.class,
       ThroughputBenchmark.class,
+      PeakBenchmark.class,
+      MonorepoBenchmark.class,
+      LargePushBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,
       SharedBranchBenchmark.class,

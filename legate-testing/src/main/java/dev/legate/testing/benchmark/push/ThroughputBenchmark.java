@@ -23,9 +23,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "throughput",
     description =
-        "Offers open-loop small pushes at rising rates to each server in turn, until its p99 exceeds 100 ms.")
+        "Offers open-loop small pushes at rising rates to each server in turn, and reports the highest with a p99 of at most 100 ms.")
 public final class ThroughputBenchmark implements Callable<Integer> {
   private static final double P99_LIMIT_MILLIS = 100;
+  private static final double SATURATED_P50_MILLIS = 1000;
   private static final int MONOREPO_FILE_COUNT = 5000;
 
   @Mixin private final ServerOptions options = new ServerOptions();
@@ -81,7 +82,6 @@ public final class ThroughputBenchmark implements Callable<Integer> {
 
   private int findSustainedRate(ServerKind kind, GitServer server, Dataset dataset) {
     int sustainedRate = 0;
-    int missCount = 0;
     for (int rate : rates) {
       ProcessUsage before = ProcessUsage.read(server.listProcesses());
       Latencies latencies = OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
@@ -96,9 +96,8 @@ public final class ThroughputBenchmark implements Callable<Integer> {
       plot.add(kind.toString(), rate, latencies.getMillis(99));
       if (latencies.getMillis(99) <= P99_LIMIT_MILLIS) {
         sustainedRate = Math.max(sustainedRate, rate);
-        missCount = 0;
-      } else if (++missCount == 2 || Double.isInfinite(latencies.getMillis(99))) {
-        // A single miss may come from a burst of maintenance and not from saturation.
+
+      } else if (latencies.getMillis(50) > SATURATED_P50_MILLIS) {
         break;
       }
     }
