@@ -117,7 +117,7 @@ class RecoveryTest {
       byte[] tornEntry = new byte[4096];
       tornEntry[0] = 100;
       Files.write(
-          listSegments(node, "log_inprogress_.*").getFirst(), tornEntry, StandardOpenOption.APPEND);
+          listLogFiles(node, "log_inprogress_.*").getFirst(), tornEntry, StandardOpenOption.APPEND);
     }
     site.start("a", "b", "c");
 
@@ -125,13 +125,21 @@ class RecoveryTest {
   }
 
   @Test
-  void damagedLogsAreRepairedFromOtherNodes() throws IOException {
+void wholeSiteRestartsWithFilesThatFullDiskLeftEmpty() throws IOException {
+site.stop("a", "b", "c");
+for (String node : List.of("a", "b", "c")) { for (Path file : listLogFiles(node, "raft-meta.*")) { Files.write(file, new byte[0]); } }
+site.start("a", "b", "c");
+
+assertNodesRead("old", "a", "b", "c");
+}
+
+@Test void damagedLogsAreRepairedFromOtherNodes() throws IOException {
     writeFiller(10);
     site.write("a", PROJECT_ID, "key", "new");
     for (String segmentPattern : List.of("log_\\d+-\\d+", "log_inprogress_.*")) {
       assertNodesRead("new", "b");
       site.stop("b");
-      flipBit(listSegments("b", segmentPattern).getLast());
+      flipBit(listLogFiles("b", segmentPattern).getLast());
       site.start("b");
       site.awaitReady("b");
       writeFiller(1);
@@ -147,9 +155,9 @@ class RecoveryTest {
     site.stop("c");
     TestSite.waitUntil(() -> {
       writeFiller(1);
-      return listSegments("a", "log_\\d-\\d+").isEmpty()
-          && listSegments("b", "log_\\d-\\d+").isEmpty()
-          && !listSegments("a", "log_\\d+-\\d+").isEmpty();
+      return listLogFiles("a", "log_\\d-\\d+").isEmpty()
+          && listLogFiles("b", "log_\\d-\\d+").isEmpty()
+          && !listLogFiles("a", "log_\\d+-\\d+").isEmpty();
     });
     site.write("a", PROJECT_ID, "key", "new");
     site.start("c");
@@ -232,7 +240,7 @@ class RecoveryTest {
     }
   }
 
-  private List<Path> listSegments(String node, String namePattern) throws IOException {
+  private List<Path> listLogFiles(String node, String namePattern) throws IOException {
     Path log =
         site.getDataDirectory(node)
             .resolve("raft/shard-1/" + new UUID(GroupDirectory.FIRST_LINEAGE, 1) + "/current");

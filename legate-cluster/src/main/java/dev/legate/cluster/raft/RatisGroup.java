@@ -83,8 +83,7 @@ final class RatisGroup implements ConsensusGroup {
     lineage = directory.readLineage();
     ratisGroupId = RaftGroupId.valueOf(directory.getUuid(lineage));
     guard = new RecoveryGuard(consensus.nodeName(), directory.readLostMembers());
-    LogSegments segments = directory.getSegments();
-    segments.prepare(applier.getAppliedPosition());
+    LogSegments segments = directory.prepareLog(applier.getAppliedPosition());
     hadHistory = directory.hasHistory();
     stateMachine = new RatisStateMachine(applier, segments);
     endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine);
