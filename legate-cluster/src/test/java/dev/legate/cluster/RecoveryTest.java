@@ -125,15 +125,20 @@ class RecoveryTest {
   }
 
   @Test
-void wholeSiteRestartsWithFilesThatFullDiskLeftEmpty() throws IOException {
-site.stop("a", "b", "c");
-for (String node : List.of("a", "b", "c")) { for (Path file : listLogFiles(node, "raft-meta.*")) { Files.write(file, new byte[0]); } }
-site.start("a", "b", "c");
+  void wholeSiteRestartsWithFilesThatFullDiskLeftEmpty() throws IOException {
+    site.stop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      for (Path file : listLogFiles(node, "raft-meta.*")) {
+        Files.write(file, new byte[0]);
+      }
+    }
+    site.start("a", "b", "c");
 
-assertNodesRead("old", "a", "b", "c");
-}
+    assertNodesRead("old", "a", "b", "c");
+  }
 
-@Test void damagedLogsAreRepairedFromOtherNodes() throws IOException {
+  @Test
+  void damagedLogsAreRepairedFromOtherNodes() throws IOException {
     writeFiller(10);
     site.write("a", PROJECT_ID, "key", "new");
     for (String segmentPattern : List.of("log_\\d+-\\d+", "log_inprogress_.*")) {

@@ -39,7 +39,7 @@ public final class ConsensusNode implements AutoCloseable {
     this.config = config;
     this.peers = peers;
     SSLContext tls = settings.tls().createSslContext();
-    client = new PeerClient(settings.site(), tls, peers);
+    client = new PeerClient(settings.site(), tls, peers::findAddress);
     server = new PeerServer(settings.site(), tls, this::handleRequest);
   }
 
@@ -124,10 +124,17 @@ public final class ConsensusNode implements AutoCloseable {
     groups.remove(groupId, group);
   }
 
-  private byte[] handleRequest(PeerRequest request) throws IOException {
+  private byte[] handleRequest(String callerNode, PeerRequest request) throws IOException {
     int groupId = request.groupId();
     return switch (request.operation()) {
-      case GET_STATUS -> getLocalStatus(groupId).toByteArray();
+      case GET_STATUS -> {
+        MemberStatus status = getLocalStatus(groupId);
+        // The caller's read is about to wait for this commit index.
+        findGroup(groupId)
+            .ifPresent(
+                group -> group.endpoint().expediteCommit(callerNode, status.getCommitIndex()));
+        yield status.toByteArray();
+      }
       case PROPOSE ->
           getGroup(groupId)
               .propose(request.content().toByteArray(), config.requestTimeout())

@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.metrics.LongCounter;
 import org.apache.ratis.metrics.MetricRegistries;
 import org.apache.ratis.metrics.MetricRegistryInfo;
 import org.apache.ratis.metrics.RatisMetricRegistry;
 import org.apache.ratis.metrics.Timekeeper;
+import org.apache.ratis.util.TimeDuration;
 
 /**
  * Turns off Ratis's internal timers, which nothing reads and which are costly to update; see
@@ -47,7 +47,8 @@ public final class DisabledRatisMetrics extends MetricRegistries {
   public void clear() {}
 
   @Override
-  public void addReporterRegistration(Consumer<RatisMetricRegistry> startReporter, Consumer<RatisMetricRegistry> stopReporter) {}
+  public void addReporterRegistration(
+      Consumer<RatisMetricRegistry> startReporter, Consumer<RatisMetricRegistry> stopReporter) {}
 
   @Override
   public void enableJmxReporter() {}

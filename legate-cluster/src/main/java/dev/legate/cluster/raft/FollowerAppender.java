@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Int64Value;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.raft.PeerRequest.Operation;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -38,6 +40,9 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Logger logger = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int TARGET_REQUEST_BYTES = 1 << 20;
 
+  /** A new commit index waits this long for entries to travel with, unless a read needs it. */
+  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(10);
+
   private final ConsensusNode consensus;
   private final int groupId;
   private final String followerName;
@@ -47,7 +52,9 @@ final class FollowerAppender extends LogAppenderBase {
   private final Semaphore signals = new Semaphore(0);
   private volatile boolean waitingForReply;
   private volatile Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
-  private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private final AtomicLong awaitedCommitIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+  private volatile long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private Deadline nextCommitNotice = Deadline.after(Duration.ZERO);
   private boolean reachable = true;
 
   /** False while the follower's position is a guess, when requests carry no entries. */
@@ -80,7 +87,7 @@ final class FollowerAppender extends LogAppenderBase {
       while (isRunning() && !Thread.currentThread().isInterrupted()) {
         if (isRequestDue()) {
           replicate();
-        } else if (signals.tryAcquire(nextHeartbeat.getRemaining().toNanos(), NANOSECONDS)) {
+        } else if (signals.tryAcquire(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS)) {
           signals.drainPermits();
         }
       }
@@ -107,6 +114,16 @@ final class FollowerAppender extends LogAppenderBase {
     return CallId.getComparator();
   }
 
+  String getFollowerName() {
+    return followerName;
+  }
+
+  void expediteCommit(long commitIndex) {
+    if (awaitedCommitIndex.accumulateAndGet(commitIndex, Math::max) > sentCommitIndex) {
+      notifyLogAppender();
+    }
+  }
+
   /** Keeps a follower that is merely waiting for its disk from counting as lost. */
   void probeIfSlow() {
     if (waitingForReply && nextHeartbeat.isExpired() && probing.compareAndSet(false, true)) {
@@ -128,8 +145,14 @@ final class FollowerAppender extends LogAppenderBase {
   private boolean isRequestDue() {
     return !positionKnown
         || hasAppendEntries()
-        || sentCommitIndex < getRaftLog().getLastCommittedIndex()
-        || nextHeartbeat.isExpired();
+        || sentCommitIndex < awaitedCommitIndex.get()
+        || getNextRequestTime().isExpired();
+  }
+
+  private Deadline getNextRequestTime() {
+    return sentCommitIndex < getRaftLog().getLastCommittedIndex()
+        ? nextCommitNotice
+        : nextHeartbeat;
   }
 
   private void replicate() throws InterruptedException {
@@ -230,6 +253,10 @@ final class FollowerAppender extends LogAppenderBase {
   @CanIgnoreReturnValue
   private byte[] callFollower(Operation operation, byte[] content) throws IOException {
     nextHeartbeat = Deadline.after(heartbeatInterval);
+    // Nodes read their copy of the catalog without asking the leader.
+    nextCommitNotice =
+        Deadline.after(
+            groupId == SiteCluster.METADATA_SHARD_ID ? Duration.ZERO : COMMIT_NOTICE_DELAY);
     waitingForReply = true;
     try {
       return consensus

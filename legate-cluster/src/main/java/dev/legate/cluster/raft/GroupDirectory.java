@@ -27,7 +27,7 @@ public final class GroupDirectory {
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
   private static final String MEMBERS_FILE = "initial-members";
   private static final String TERM_FILE = "raft-meta";
-private static final String LINEAGE_FILE = "lineage";
+  private static final String LINEAGE_FILE = "lineage";
   private static final String LOST_MEMBERS_FILE = "lost-members";
   private static final String HISTORY_MARKER = "has-history";
 
@@ -103,19 +103,24 @@ private static final String LINEAGE_FILE = "lineage";
   }
 
   /** Repairs what a crash or a full disk left behind, and returns the log. */
-LogSegments prepareLog(LogPosition applied) throws IOException {
-LogSegments segments = new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
-segments.prepare(applied);
-// When a write fails, Ratis still replaces its term or membership file with the empty new one.
-// The membership is then in the log, and RecoveryGuard makes up for the forgotten vote.
-for (Path file : Disk.listDirectory(segments.directory())) {
-if (!file.getFileName().toString().startsWith("log_") && Files.size(file) == 0) { Files.delete(file); }
-}
-if (Files.notExists(segments.directory().resolve(TERM_FILE))) { writeTerm(segments.directory(), Math.max(applied.term(), segments.readLastTerm())); }
-return segments;
-}
+  LogSegments prepareLog(LogPosition applied) throws IOException {
+    LogSegments segments =
+        new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
+    segments.prepare(applied);
+    // When a write fails, Ratis still replaces its term or membership file with the empty new one.
+    // The membership is then in the log, and RecoveryGuard makes up for the forgotten vote.
+    for (Path file : Disk.listDirectory(segments.directory())) {
+      if (!file.getFileName().toString().startsWith("log_") && Files.size(file) == 0) {
+        Files.delete(file);
+      }
+    }
+    if (Files.notExists(segments.directory().resolve(TERM_FILE))) {
+      writeTerm(segments.directory(), Math.max(applied.term(), segments.readLastTerm()));
+    }
+    return segments;
+  }
 
-Path root() {
+  Path root() {
     return root;
   }
 
@@ -151,9 +156,12 @@ Path root() {
     DurableFiles.write(root.resolve(HISTORY_MARKER), new byte[0]);
   }
 
-  private static void writeTerm(Path logDirectory, long term) throws IOException { DurableFiles.write(logDirectory.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8)); }
+  private static void writeTerm(Path logDirectory, long term) throws IOException {
+    DurableFiles.write(
+        logDirectory.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+  }
 
-private void clearHistory() throws IOException {
+  private void clearHistory() throws IOException {
     Files.deleteIfExists(root.resolve(HISTORY_MARKER));
     DurableFiles.syncDirectory(root);
   }
@@ -169,8 +177,8 @@ private void clearHistory() throws IOException {
     Path logDirectory = resolveLogDirectory(temporary, lineage);
     DurableFiles.createDirectories(logDirectory);
     // Ratis would start at term 0, below that of the applied entries.
-writeTerm(logDirectory, position.term());
-DurableFiles.write(temporary.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
+    writeTerm(logDirectory, position.term());
+    DurableFiles.write(temporary.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
     DurableFiles.write(temporary.resolve(LINEAGE_FILE), Long.toString(lineage).getBytes(UTF_8));
     if (hasHistory) {
       DurableFiles.write(temporary.resolve(HISTORY_MARKER), new byte[0]);

@@ -131,12 +131,17 @@ final class LogSegments {
   }
 
   /** Returns the term of the last entry, or 0 if there is none. */
-long readLastTerm() throws IOException {
-List<Segment> segments = listSegments();
-return segments.isEmpty() ? 0 : readSegment(segments.getLast()).entries().stream().mapToLong(LogEntryProto::getTerm).max().orElse(0);
-}
+  long readLastTerm() throws IOException {
+    List<Segment> segments = listSegments();
+    return segments.isEmpty()
+        ? 0
+        : readSegment(segments.getLast()).entries().stream()
+            .mapToLong(LogEntryProto::getTerm)
+            .max()
+            .orElse(0);
+  }
 
-void applyAll(LogApplier applier) throws IOException {
+  void applyAll(LogApplier applier) throws IOException {
     for (Segment segment : listSegments()) {
       for (LogEntryProto entry : readSegment(segment).entries()) {
         if (entry.getIndex() == applier.getAppliedPosition().index() + 1) {

@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -52,15 +54,15 @@ final class PeerClient implements AutoCloseable {
 
   private final String site;
   private final SSLContext tls;
-  private final PeerDirectory peers;
+  private final Function<String, Optional<NodeAddress>> addresses;
   private final Map<String, Pool> pools = new ConcurrentHashMap<>();
   private final Map<Connection, BooleanSupplier> activeCalls = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  PeerClient(String site, SSLContext tls, PeerDirectory peers) {
+  PeerClient(String site, SSLContext tls, Function<String, Optional<NodeAddress>> addresses) {
     this.site = site;
     this.tls = tls;
-    this.peers = peers;
+    this.addresses = addresses;
   }
 
   void start() {
@@ -144,9 +146,7 @@ final class PeerClient implements AutoCloseable {
     Streams connect(String node) throws NotSentException {
       if (streams == null) {
         NodeAddress address =
-            peers
-                .findAddress(node)
-                .orElseThrow(() -> new NotSentException(node, "no known address"));
+            addresses.apply(node).orElseThrow(() -> new NotSentException(node, "no known address"));
         try {
           streams = openStreams(address);
         } catch (IOException e) {

@@ -38,7 +38,7 @@ final class PeerServer implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   interface Handler {
-    byte[] handle(PeerRequest request) throws IOException;
+    byte[] handle(String callerNode, PeerRequest request) throws IOException;
   }
 
   private final String site;
@@ -61,6 +61,10 @@ final class PeerServer implements AutoCloseable {
       throw new IOException("Cannot listen for Raft on " + address + ": " + e.getMessage(), e);
     }
     Thread.ofPlatform().daemon().name("raft-accept").start(this::acceptConnections);
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
   }
 
   @Override
@@ -100,12 +104,13 @@ final class PeerServer implements AutoCloseable {
   private void serveConnection(Socket socket) {
     try (socket) {
       SSLSocket secure = authenticate(socket);
+      String callerNode = NodeIdentity.ofPeer(secure.getSession()).node();
       var input =
           new DataInputStream(new BufferedInputStream(secure.getInputStream(), BUFFER_BYTES));
       var output =
           new DataOutputStream(new BufferedOutputStream(secure.getOutputStream(), BUFFER_BYTES));
       while (true) {
-        answerRequest(PeerRequest.readFrom(input), output);
+        answerRequest(callerNode, PeerRequest.readFrom(input), output);
       }
     } catch (IOException e) {
       logger.debug("Raft connection from {} ended", socket.getRemoteSocketAddress(), e);
@@ -129,11 +134,12 @@ final class PeerServer implements AutoCloseable {
     return secure;
   }
 
-  private void answerRequest(PeerRequest request, DataOutputStream output) throws IOException {
+  private void answerRequest(String callerNode, PeerRequest request, DataOutputStream output)
+      throws IOException {
     byte[] content;
     boolean succeeded = false;
     try {
-      content = handler.handle(request);
+      content = handler.handle(callerNode, request);
       succeeded = true;
     } catch (IOException | RuntimeException e) {
       logger.debug("{} failed: groupId={}", request.operation(), request.groupId(), e);

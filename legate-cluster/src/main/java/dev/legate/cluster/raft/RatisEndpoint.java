@@ -112,6 +112,14 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     return draining;
   }
 
+  void expediteCommit(String follower, long commitIndex) {
+    for (FollowerAppender appender : appenders) {
+      if (appender.getFollowerName().equals(follower)) {
+        appender.expediteCommit(commitIndex);
+      }
+    }
+  }
+
   void probeSlowFollowers() {
     appenders.forEach(FollowerAppender::probeIfSlow);
   }

@@ -78,6 +78,7 @@ final class ConsensusBenchmark implements Callable<Integer> {
       for (int clientCount : List.of(1, 64)) {
         measure("read", clientCount, (node, projectId) -> node.read(projectId).close());
       }
+      measure("both", 16, ConsensusBenchmark::writeAndVerify);
     }
     return 0;
   }

@@ -1,9 +1,9 @@
 package dev.legate.testing.node;
 
-import dev.legate.testing.client.ProcessResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.local.ManagedProcess;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ContinuousPushes;
@@ -96,29 +96,36 @@ class NodeFailureTest {
     }
   }
 
-  @Test @EnabledOnOs(OS.LINUX) void acknowledgesPushOnlyWhileMajorityOfDisksTakesWrites() {
-TestProject project = cluster.createProject(user);
-StockGit git = StockGit.init(directory, site.node(0).remoteUrl(user, project));
-String acknowledgedId = git.commitFile("file", "content", "Add a file");
-try {
-failDiskWrites(site.node(1));
-git.run("push", "origin", "HEAD:refs/heads/first");
-failDiskWrites(site.node(2));
-assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").isSuccessful()).isFalse();
-} finally {
-listOtherNodes(site.node(0)).forEach(node -> cluster.process(node).kill());
-}
-cluster.recoverFromFaults();
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void acknowledgesPushOnlyWhileMajorityOfDisksTakesWrites() {
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, site.node(0).remoteUrl(user, project));
+    String acknowledgedId = git.commitFile("file", "content", "Add a file");
+    try {
+      failDiskWrites(site.node(1));
+      git.run("push", "origin", "HEAD:refs/heads/first");
+      failDiskWrites(site.node(2));
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").isSuccessful()).isFalse();
+    } finally {
+      listOtherNodes(site.node(0)).forEach(node -> cluster.process(node).kill());
+    }
+    cluster.recoverFromFaults();
 
-for (TestNode node : site.nodes()) { assertThat(git.listRemoteRefs(node.remoteUrl(user, project))).containsEntry("refs/heads/first", acknowledgedId); }
-}
+    for (TestNode node : site.nodes()) {
+      assertThat(git.listRemoteRefs(node.remoteUrl(user, project)))
+          .containsEntry("refs/heads/first", acknowledgedId);
+    }
+  }
 
-private void failDiskWrites(TestNode node) {
-long processId = cluster.process(node).findHandle().orElseThrow().pid();
-ProcessResult.run(new ProcessBuilder("prlimit", "--pid=" + processId, "--fsize=0"), TestCluster.TIMEOUT).requireSuccess();
-}
+  private void failDiskWrites(TestNode node) {
+    long processId = cluster.process(node).findHandle().orElseThrow().pid();
+    ProcessResult.run(
+            new ProcessBuilder("prlimit", "--pid=" + processId, "--fsize=0"), TestCluster.TIMEOUT)
+        .requireSuccess();
+  }
 
-private List<TestNode> listOtherNodes(TestNode excluded) {
+  private List<TestNode> listOtherNodes(TestNode excluded) {
     return site.nodes().stream().filter(node -> !node.equals(excluded)).toList();
   }
 }

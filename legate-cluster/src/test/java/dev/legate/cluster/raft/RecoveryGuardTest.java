@@ -1,0 +1,87 @@
+package dev.legate.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.storage.LogPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RecoveryGuardTest {
+  private final RecoveryGuard guard = new RecoveryGuard("b", Set.of());
+
+  @Test
+  void permitsNothingUntilEveryOtherMemberHasAnswered() {
+    assertThat(compareLogs(createStatus("b", 1, 10), createStatus("c", 1, 10).setRecovered(true)))
+        .isFalse();
+
+    assertThat(guard.findTermFloor()).isEmpty();
+    assertThat(guard.permitsVote(9, new LogPosition(8, 100))).isFalse();
+    assertThat(guard.getWaitReason()).isEqualTo("waiting to compare logs with a");
+  }
+
+  @Test
+  void votesOnlyInNewTermForCandidateWithLongestKnownLog() {
+    assertThat(
+            compareLogs(
+                createStatus("a", 3, 50), createStatus("b", 1, 10), createStatus("c", 3, 20)))
+        .isTrue();
+
+    assertThat(guard.permitsVote(4, new LogPosition(3, 20))).isFalse();
+    assertThat(guard.permitsVote(3, new LogPosition(3, 50))).isFalse();
+    assertThat(guard.permitsVote(4, new LogPosition(3, 50))).isTrue();
+    assertThat(guard.checkRecovered(new LogPosition(3, 49))).isFalse();
+    assertThat(guard.checkRecovered(new LogPosition(3, 50))).isTrue();
+  }
+
+  @Test
+  void stopsWaitingForEntryThatNoMemberStillHas() {
+    compareLogs(createStatus("a", 3, 51), createStatus("b", 3, 50), createStatus("c", 3, 50));
+    assertThat(guard.checkRecovered(new LogPosition(3, 50))).isFalse();
+
+    compareLogs(createStatus("a", 3, 50), createStatus("b", 3, 50), createStatus("c", 3, 50));
+    assertThat(guard.checkRecovered(new LogPosition(3, 50))).isTrue();
+  }
+
+  @Test
+  void waitsForMemberThatOnlyNewerLogNames() {
+    MemberStatus.Builder newer = createStatus("c", 2, 30).setMembers(0, "d");
+
+    assertThat(compareLogs(createStatus("a", 1, 10), createStatus("b", 1, 10), newer)).isFalse();
+    assertThat(guard.getWaitReason()).endsWith("with d");
+  }
+
+  @Test
+  void recoveringMemberDoesNotConfirmLeaderForReads() {
+    MemberStatus leader = createStatus("a", 1, 10).setLeading(true).setTermKnown(true).build();
+    MemberStatus.Builder follower = createStatus("b", 1, 10);
+
+    assertThat(Quorums.findConfirmedLeader(Map.of("a", leader, "b", follower.build()))).isEmpty();
+    assertThat(
+            Quorums.findConfirmedLeader(
+                Map.of("a", leader, "b", follower.setTermKnown(true).build())))
+        .contains(leader);
+    assertThat(Quorums.findConfirmedLeader(Map.of("a", leader, "b", follower.setTerm(2).build())))
+        .isEmpty();
+  }
+
+  private boolean compareLogs(MemberStatus.Builder... statuses) {
+    return guard.compareLogs(
+        Stream.of(statuses)
+            .collect(Collectors.toMap(MemberStatus.Builder::getNode, MemberStatus.Builder::build)));
+  }
+
+  private static MemberStatus.Builder createStatus(String node, long term, long lastIndex) {
+    return MemberStatus.newBuilder()
+        .setNode(node)
+        .setHasHistory(true)
+        .setTerm(term)
+        .setLastTerm(term)
+        .setLastIndex(lastIndex)
+        .addAllMembers(List.of("a", "b", "c"));
+  }
+}

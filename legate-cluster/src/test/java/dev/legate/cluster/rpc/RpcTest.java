@@ -1,0 +1,115 @@
+package dev.legate.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.StringValue;
+import dev.legate.cluster.tls.CertificateAuthority;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final StringValue EMPTY = StringValue.getDefaultInstance();
+  private static final RpcMethod<StringValue, StringValue> SITE_ONLY =
+      RpcMethod.unary("Test/SiteOnly", EMPTY, EMPTY);
+  private static final RpcMethod<StringValue, StringValue> ANY_SITE =
+      RpcMethod.unary("Test/AnySite", EMPTY, EMPTY).allowOtherSites();
+
+  @TempDir Path directory;
+  private RpcServer server;
+  private RpcClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    server =
+        new RpcServer(
+            "frankfurt",
+            new InetSocketAddress("127.0.0.1", 0),
+            authority.issue("frankfurt", "a", directory.resolve("a")));
+    server.start();
+    client = new RpcClient(authority.issue("bangalore", "b", directory.resolve("b")));
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void admitsOtherSitesOnlyToMethodsThatAllowThem() {
+    server.register(ANY_SITE, (caller, _) -> StringValue.of(caller.site() + "/" + caller.node()));
+    server.register(SITE_ONLY, (_, _) -> EMPTY);
+
+    assertThat(callServer(client, "a", ANY_SITE)).isEqualTo("bangalore/b");
+    assertThatThrownBy(() -> callServer(client, "a", SITE_ONLY))
+        .hasMessageContaining("PERMISSION_DENIED");
+  }
+
+  @Test
+  void rejectsCertificateOfOtherAuthority() throws IOException {
+    server.register(ANY_SITE, (_, _) -> EMPTY);
+    TlsFiles foreign =
+        CertificateAuthority.create(directory.resolve("other"))
+            .issue("frankfurt", "b", directory.resolve("foreign"));
+
+    try (RpcClient foreignClient =
+        new RpcClient(
+            new TlsFiles(
+                directory.resolve("ca.pem"), foreign.certificate(), foreign.privateKey()))) {
+      assertThatThrownBy(() -> callServer(foreignClient, "a", ANY_SITE))
+          .isInstanceOf(RpcException.class);
+    }
+  }
+
+  @Test
+  void rethrowsRefusalAtCaller() {
+    server.register(
+        ANY_SITE,
+        (_, _) -> {
+          throw new RefusedException(Refusal.Code.CONFLICT, "changed");
+        });
+
+    assertThatThrownBy(() -> callServer(client, "a", ANY_SITE))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("changed");
+  }
+
+  @Test
+  void reportsWhetherFailedRequestWasSent() {
+    server.register(
+        ANY_SITE,
+        (_, _) -> {
+          throw new OutcomeUnknownException("timeout");
+        });
+
+    assertThatThrownBy(() -> callServer(client, "a", ANY_SITE))
+        .isInstanceOfSatisfying(
+            RpcException.class, e -> assertThat(e.isPossiblyDelivered()).isTrue());
+    assertThatThrownBy(() -> callServer(client, "other-name", ANY_SITE))
+        .isInstanceOfSatisfying(
+            RpcException.class, e -> assertThat(e.isPossiblyDelivered()).isFalse());
+  }
+
+  private String callServer(
+      RpcClient caller, String expectedNode, RpcMethod<StringValue, StringValue> method) {
+    return caller
+        .getChannel(
+            new NodeIdentity("frankfurt", expectedNode), "127.0.0.1", server.getPort(), "test")
+        .call(method, EMPTY, TIMEOUT)
+        .getValue();
+  }
+}
