@@ -45,9 +45,6 @@ final class MergeBuilder implements AutoCloseable {
 
   /** Returns the tree that the target has after the merge, by any method. */
   ObjectId buildTree() throws IOException, MergeConflictException {
-    if (isInTarget(head)) {
-      return target.getTree();
-    }
     if (hasUnreviewedParent()) {
       return merger.applyChange(head.getParent(0), head, target);
     }
@@ -62,10 +59,10 @@ final class MergeBuilder implements AutoCloseable {
   /** Returns the new tip of the target, which is the old one if it already contains the review. */
   ObjectId buildCommits(MergeOptions options, PersonIdent committer)
       throws IOException, MergeConflictException {
-    if (isInTarget(head)) {
+    ObjectId treeId = buildTree();
+    if (treeId.equals(target.getTree()) && isInTarget(head)) {
       return target;
     }
-    ObjectId treeId = buildTree();
     return switch (options.getMethod()) {
       case MERGE -> {
         ObjectId mergedId =

@@ -9,6 +9,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
@@ -214,10 +215,21 @@ public final class MergeService {
       return;
     }
     if (!plan.request().getReleasedScope().isEmpty()) {
-      federation.moveLease(projectId, plan.request().getReleasedScope(), plan.targetOwner());
+      startHandoff(projectId, plan.request().getReleasedScope(), plan.targetOwner());
     }
     requireAccepted(
         federation.call(plan.targetOwner(), projectId, MergeExecutor.METHOD, plan.request()));
+  }
+
+  /** Takes only this site's step. {@link Federation#moveLease} would wait a round trip for more. */
+  private void startHandoff(long projectId, String scope, String newOwner) {
+    Command.Builder step = Command.newBuilder().setProjectId(projectId);
+    if (federation.isPrimary()) {
+      step.setGrantLease(Lease.newBuilder().setScope(scope).setSite(newOwner));
+    } else {
+      step.setReleaseScope(scope);
+    }
+    requireAccepted(federation.execute(step.build()));
   }
 
   /** Moves the reviews that targeted a merged and deleted branch to that branch's own target. */

@@ -26,13 +26,12 @@ import org.eclipse.jgit.merge.MergeAlgorithm;
 import org.eclipse.jgit.merge.MergeFormatter;
 import org.eclipse.jgit.merge.MergeResult;
 import org.eclipse.jgit.treewalk.TreeWalk;
-import org.eclipse.jgit.treewalk.filter.TreeFilter;
 
 /**
  * One merge of three trees: applies what "theirs" changed in "base" to "ours".
  *
  * <p>It replaces JGit's merger, which follows no renames and reads and rewrites every tree of the
- * repository. The cost here follows the size of their change. See journal/reviews.md.
+ * repository. This one enters only directories that both sides changed. See journal/reviews.md.
  */
 final class ThreeWayMerge {
   /** A larger file that both sides changed is a conflict. */
@@ -75,7 +74,7 @@ final class ThreeWayMerge {
 
   /** Returns the merged tree, or throws {@code conflictMessage} with the conflicting paths. */
   ObjectId mergeTrees(String conflictMessage) throws IOException, MergeConflictException {
-    List<FileVersions> files = listTheirChanges();
+    List<FileVersions> files = mergeDirectories();
     for (FileVersions file : files) {
       if (!file.needsRenameDetection()) {
         mergeFile(file);
@@ -90,19 +89,26 @@ final class ThreeWayMerge {
     return treeId;
   }
 
-  private List<FileVersions> listTheirChanges() throws IOException {
+  /** Takes each directory that only they changed, and returns their other changed files. */
+  private List<FileVersions> mergeDirectories() throws IOException {
     List<FileVersions> files = new ArrayList<>();
     try (TreeWalk walk = new TreeWalk(reader)) {
       walk.reset(baseTree, ourTree, theirTree);
-      walk.setRecursive(true);
-      walk.setFilter(new TheirChangeFilter());
       while (walk.next()) {
-        files.add(
-            new FileVersions(
-                new String(walk.getRawPath(), ISO_8859_1),
-                Entry.read(walk, BASE_INDEX),
-                Entry.read(walk, OUR_INDEX),
-                Entry.read(walk, THEIR_INDEX)));
+        Entry base = Entry.read(walk, BASE_INDEX);
+        Entry theirs = Entry.read(walk, THEIR_INDEX);
+        if (theirs.equals(base)) {
+          continue;
+        }
+        Entry ours = Entry.read(walk, OUR_INDEX);
+        String path = new String(walk.getRawPath(), ISO_8859_1);
+        if (!walk.isSubtree()) {
+          files.add(new FileVersions(path, base, ours, theirs));
+        } else if (ours.equals(base)) {
+          result.putDirectory(path, theirs);
+        } else {
+          walk.enterSubtree();
+        }
       }
     }
     return files;
@@ -191,24 +197,5 @@ final class ThreeWayMerge {
         .filter(file -> !side.apply(file).isPresent())
         .map(FileVersions::path)
         .collect(Collectors.toSet());
-  }
-
-  /** Skips every file and directory that they left as it was. */
-  private static final class TheirChangeFilter extends TreeFilter {
-    @Override
-    public boolean include(TreeWalk walk) {
-      return walk.getRawMode(BASE_INDEX) != walk.getRawMode(THEIR_INDEX)
-          || !walk.idEqual(BASE_INDEX, THEIR_INDEX);
-    }
-
-    @Override
-    public boolean shouldBeRecursive() {
-      return false;
-    }
-
-    @Override
-    public TreeFilter clone() {
-      return this;
-    }
   }
 }

@@ -96,11 +96,13 @@ public final class CommentAnchors {
     if (anchor.getLine() == 0) {
       return new ThreadLocation(path, anchor.getSide(), 0, 0, false);
     }
-    LinePosition end =
-        diffs
-            .mapLine(reader, file.commitId(), targetId, file.path(), anchor.getLine())
-            .orElseThrow();
     int lastOffset = anchor.getLine() - anchor.getStartLine();
+    LinePosition end =
+        lastOffset == 0
+            ? start.get()
+            : diffs
+                .mapLine(reader, file.commitId(), targetId, file.path(), anchor.getLine())
+                .orElseThrow();
     boolean outdated =
         start.get().changed() || end.changed() || end.line() - start.get().line() != lastOffset;
     if (!outdated && lastOffset > 1) {

@@ -65,19 +65,12 @@ public final class TreeEditor {
 
   /** Adds or replaces the file at {@code rawPath}, or deletes it for {@link Entry#ABSENT}. */
   public void putFile(String rawPath, Entry file) throws IOException {
-    Map<String, Entry> directory = requireNonNull(directories.get(""));
-    int nameStart = 0;
-    for (int slash = rawPath.indexOf('/'); slash >= 0; slash = rawPath.indexOf('/', nameStart)) {
-      String childPath = rawPath.substring(0, slash + 1);
-      Map<String, Entry> child = directories.get(childPath);
-      if (child == null) {
-        child = readDirectory(directory.getOrDefault(childPath.substring(nameStart), Entry.ABSENT));
-        directories.put(childPath, child);
-      }
-      directory = child;
-      nameStart = slash + 1;
-    }
-    directory.put(rawPath.substring(nameStart), file);
+    openParent(rawPath).put(rawPath.substring(rawPath.lastIndexOf('/') + 1), file);
+  }
+
+  /** Like {@link #putFile}, for a whole directory in which nothing has been edited yet. */
+  public void putDirectory(String rawPath, Entry directory) throws IOException {
+    openParent(rawPath).put(rawPath.substring(rawPath.lastIndexOf('/') + 1) + "/", directory);
   }
 
   /**
@@ -113,6 +106,22 @@ public final class TreeEditor {
       }
     }
     return treeId;
+  }
+
+  private Map<String, Entry> openParent(String rawPath) throws IOException {
+    Map<String, Entry> directory = requireNonNull(directories.get(""));
+    int nameStart = 0;
+    for (int slash = rawPath.indexOf('/'); slash >= 0; slash = rawPath.indexOf('/', nameStart)) {
+      String childPath = rawPath.substring(0, slash + 1);
+      Map<String, Entry> child = directories.get(childPath);
+      if (child == null) {
+        child = readDirectory(directory.getOrDefault(childPath.substring(nameStart), Entry.ABSENT));
+        directories.put(childPath, child);
+      }
+      directory = child;
+      nameStart = slash + 1;
+    }
+    return directory;
   }
 
   private Map<String, Entry> readDirectory(Entry directory) throws IOException {

@@ -159,6 +159,23 @@ class MergeTest {
   }
 
   @Test
+  void reviewThatWasPushedDirectlyMergesWithoutACommit() {
+    int number = fixture.openReview(replica, "login", "a.txt", "a\n");
+    fixture.approveReview(replica, fixture.ben, number);
+    String tip = git.commitFile("b.txt", "b\n", "Later");
+    git.run("push", "origin", "HEAD:main");
+
+    assertThat(
+            fixture
+                .tryMerge(replica, number, Map.of())
+                .requireSuccess()
+                .json()
+                .path("sha")
+                .asText())
+        .isEqualTo(tip);
+  }
+
+  @Test
   void conflictNamesItsFiles() {
     int number =
         fixture.openReview(replica, "login", "app.txt", replaceLine(INITIAL_TEXT, 5, "review"));
