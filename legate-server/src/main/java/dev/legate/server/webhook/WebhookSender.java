@@ -9,18 +9,25 @@ import com.google.common.hash.Hashing;
 import dev.legate.core.RefusedException;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Clock;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes one attempt at a delivery, and decides whether another one follows. */
 final class WebhookSender implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(WebhookSender.class);
+
+  private static final String ATTEMPTS_METER = "legate.webhook.attempts";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
@@ -34,7 +41,9 @@ final class WebhookSender implements AutoCloseable {
   private static final int MAX_SERVER_ERROR_ATTEMPTS = 6;
 
   private final AllowList allowList;
-  private final MeterRegistry meters;
+  private final Counter delivered;
+  private final Counter retried;
+  private final Counter failed;
   private final Clock clock;
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -46,7 +55,9 @@ final class WebhookSender implements AutoCloseable {
 
   WebhookSender(AllowList allowList, MeterRegistry meters, Clock clock) {
     this.allowList = allowList;
-    this.meters = meters;
+    this.delivered = meters.counter(ATTEMPTS_METER, "outcome", "delivered");
+    this.retried = meters.counter(ATTEMPTS_METER, "outcome", "retried");
+    this.failed = meters.counter(ATTEMPTS_METER, "outcome", "failed");
     this.clock = clock;
   }
 
@@ -75,11 +86,17 @@ final class WebhookSender implements AutoCloseable {
       result.setError(requireNonNullElse(e.getMessage(), e.getClass().getSimpleName()));
     }
     result.setDurationMillis(clock.millis() - startMillis).setPending(shouldRetry(result));
-    String outcome =
-        result.getStatusCode() / 100 == 2
-            ? "delivered"
-            : result.getPending() ? "retried" : "failed";
-    meters.counter("legate.webhook.attempts", "outcome", outcome).increment();
+    Counter outcome =
+        result.getStatusCode() / 100 == 2 ? delivered : result.getPending() ? retried : failed;
+    outcome.increment();
+    if (!outcome.equals(delivered) && (result.getAttemptCount() == 1 || !result.getPending())) {
+      logger.warn(
+          "Webhook delivery failed: hookId={}, host={}, status={}, retrying={}",
+          hook.getId(),
+          URI.create(hook.getUrl()).getHost(),
+          result.getStatusCode(),
+          result.getPending());
+    }
     return result.build();
   }
 

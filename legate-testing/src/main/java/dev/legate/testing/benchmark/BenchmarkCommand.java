@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,
       NewBranchBenchmark.class,
+      CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,
     })

@@ -1,0 +1,225 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CreateFirstAdmin;
+import dev.legate.core.proto.CreateOrganization;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Team;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.proto.UpdateProject;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogStateMachineTest {
+  private final WriteBuffer store = new WriteBuffer(new MemoryStore());
+  private final ShardStateMachine machine = new ShardStateMachine("frankfurt", 0);
+  private final CatalogView catalog =
+      new CatalogView(new ProjectView(store, "frankfurt", CATALOG_ID));
+  private long adminId;
+
+  @BeforeEach
+  void createCatalog() {
+    requireAccepted(
+        machine
+            .apply(
+                store,
+                Command.newBuilder()
+                    .setJoinSites(
+                        JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore"))
+                    .build())
+            .result());
+    createFirstAdmin("admin");
+    adminId = catalog.requireUser("admin").getId();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "API", "Bangalore", "main", "a/b", "a..b", "a.lock", "-a", "a\n", "\u212Aim"})
+  void refusesLoginThatIsMalformedOrReserved(String login) {
+    assertRefused(Code.INVALID, () -> createUser(login));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "..", "a.GIT", "a b", "-a"})
+  void refusesMalformedProjectName(String name) {
+    assertRefused(Code.INVALID, () -> createProject(adminId, name));
+  }
+
+  @Test
+  void comparesNamesWithoutLetterCase() {
+    createProject(adminId, "Tools");
+
+    assertThat(catalog.findProject("ADMIN", "tools")).map(Project::getName).hasValue("Tools");
+    assertRefused(Code.ALREADY_EXISTS, () -> createProject(adminId, "TOOLS"));
+    assertRefused(Code.ALREADY_EXISTS, () -> createUser("Admin"));
+  }
+
+  @Test
+  void createsFirstAdminOnlyInEmptyCatalog() {
+    assertRefused(Code.ALREADY_EXISTS, () -> createFirstAdmin("second"));
+  }
+
+  @Test
+  void keepsLastAdministratorAndLastOwner() {
+    Membership.Builder ownership =
+        Membership.newBuilder().setUserId(adminId).setOrganizationId(createOrganization());
+
+    assertRefused(Code.CONFLICT, () -> suspendUser(adminId));
+    assertRefused(
+        Code.CONFLICT, () -> execute(CatalogCommand.newBuilder().setPutMembership(ownership)));
+    assertRefused(
+        Code.CONFLICT, () -> execute(CatalogCommand.newBuilder().setDeleteMembership(ownership)));
+  }
+
+  @Test
+  void refusesCommandThatStaleReplicaAuthorizedForSuspendedUser() {
+    long userId = createUser("bob");
+    suspendUser(userId);
+    Command command =
+        Command.newBuilder()
+            .setActor(Actor.newBuilder().setUserId(userId))
+            .setCatalog(
+                CatalogCommand.newBuilder()
+                    .setCreateToken(AccessToken.newBuilder().setUserId(userId).setHash("new")))
+            .build();
+
+    assertThat(machine.apply(store, command).result().getRefusal().getCode())
+        .isEqualTo(Code.FORBIDDEN);
+  }
+
+  @Test
+  void dropsTeamGrantsWhenProjectLeavesOrganization() {
+    long organizationId = createOrganization();
+    long projectId = createProject(organizationId, "tools");
+    long teamId =
+        execute(
+            CatalogCommand.newBuilder()
+                .setCreateTeam(
+                    Team.newBuilder().setOrganizationId(organizationId).setName("core")));
+    execute(
+        CatalogCommand.newBuilder()
+            .setPutGrant(
+                Grant.newBuilder()
+                    .setProjectId(projectId)
+                    .setGranteeId(teamId)
+                    .setRole(Grant.Role.WRITE)));
+
+    updateProject(UpdateProject.newBuilder().setId(projectId).setOwnerId(adminId));
+
+    assertThat(catalog.listGrantsTo(teamId)).isEmpty();
+    assertThat(catalog.streamProjects().map(CatalogNames::formatFullName))
+        .containsExactly("admin/tools");
+  }
+
+  @Test
+  void keepsSuccessorThatReusesNameOfDeletedProject() {
+    UpdateProject.Builder update =
+        UpdateProject.newBuilder().setId(createProject(adminId, "tools"));
+    assertRefused(
+        Code.CONFLICT, () -> updateProject(update.setLifecycle(Project.Lifecycle.DELETED)));
+    updateProject(update.setLifecycle(Project.Lifecycle.DELETING));
+    updateProject(update.setLifecycle(Project.Lifecycle.DELETED));
+    long successorId = createProject(adminId, "tools");
+
+    assertRefused(
+        Code.ALREADY_EXISTS, () -> updateProject(update.setLifecycle(Project.Lifecycle.ARCHIVED)));
+    updateProject(update.clearLifecycle().setPurge(true));
+    assertRefused(
+        Code.CONFLICT,
+        () -> updateProject(update.clearPurge().setLifecycle(Project.Lifecycle.ARCHIVED)));
+
+    assertThat(catalog.findProject("admin", "tools")).map(Project::getId).hasValue(successorId);
+  }
+
+  @Test
+  void streamsEveryProjectOnceAcrossBatches() {
+    List<String> names = IntStream.range(0, 600).mapToObj(index -> "p" + index).toList();
+    names.forEach(name -> createProject(adminId, name));
+
+    assertThat(catalog.streamProjects("admin").map(Project::getName))
+        .containsExactlyElementsOf(names.stream().sorted().toList());
+    assertThat(catalog.streamProjectsById(0).map(Project::getName))
+        .containsExactlyElementsOf(names);
+  }
+
+  private void createFirstAdmin(String login) {
+    execute(
+        CatalogCommand.newBuilder()
+            .setCreateFirstAdmin(
+                CreateFirstAdmin.newBuilder()
+                    .setLogin(login)
+                    .setToken(AccessToken.newBuilder().setHash(login))));
+  }
+
+  @CanIgnoreReturnValue
+  private long createUser(String login) {
+    return execute(CatalogCommand.newBuilder().setCreateUser(Account.newBuilder().setLogin(login)));
+  }
+
+  private void suspendUser(long id) {
+    execute(
+        CatalogCommand.newBuilder()
+            .setUpdateAccount(UpdateAccount.newBuilder().setId(id).setSuspended(true)));
+  }
+
+  private long createOrganization() {
+    return execute(
+        CatalogCommand.newBuilder()
+            .setCreateOrganization(
+                CreateOrganization.newBuilder()
+                    .setOrganization(Account.newBuilder().setLogin("cindral"))
+                    .setAdminId(adminId)));
+  }
+
+  @CanIgnoreReturnValue
+  private long createProject(long ownerId, String name) {
+    return execute(
+        CatalogCommand.newBuilder()
+            .setCreateProject(Project.newBuilder().setOwnerId(ownerId).setName(name)));
+  }
+
+  private void updateProject(UpdateProject.Builder update) {
+    execute(CatalogCommand.newBuilder().setUpdateProject(update));
+  }
+
+  @CanIgnoreReturnValue
+  private long execute(CatalogCommand.Builder command) {
+    return requireAccepted(
+            machine.apply(store, Command.newBuilder().setCatalog(command).build()).result())
+        .getCatalog()
+        .getId();
+  }
+
+  private static void assertRefused(Code expected, Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refused -> {
+              assertThat(refused.getCode()).isEqualTo(expected);
+              assertThat(refused).hasMessageNotContaining("internal error");
+            });
+  }
+}
