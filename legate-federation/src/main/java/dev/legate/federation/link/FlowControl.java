@@ -1,7 +1,7 @@
 package dev.legate.federation.link;
 
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.core.policy.BacklogCredit;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
 import java.time.Duration;
@@ -11,29 +11,36 @@ import java.time.Duration;
  * writes need no credit, and are limited only so that they build no long queue in a slow link.
  */
 public final class FlowControl {
+  /** The unit in which files travel and resume. */
+  public static final int CHUNK_BYTES = 256 << 10;
+
   /** The time that a request may spend at the receiver without stalling the sender. */
   private static final Duration PROCESSING_ALLOWANCE = Duration.ofMillis(150);
 
   private static final Duration MAX_LIVE_QUEUEING_DELAY = Duration.ofMillis(500);
-  private static final long MIN_LIVE_WINDOW_BYTES = 512 << 10;
-  private static final long INITIAL_LIVE_WINDOW_BYTES = 1 << 20;
-  private static final long MAX_LIVE_WINDOW_BYTES = 32 << 20;
+
+  private static final int MAX_BACKLOG_QUEUEING_SECONDS = 2;
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
 
   private final boolean throttleBacklog;
-  private final SendWindow backlog =
-      new SendWindow(BacklogCredit.INITIAL.bytesPerSecond(), INITIAL_LIVE_WINDOW_BYTES);
-  private final SendWindow live = new SendWindow(Long.MAX_VALUE, INITIAL_LIVE_WINDOW_BYTES);
+
+  /** One chunk for each connection, because under packet loss each adds to the rate. */
+  private final long minWindowBytes;
+
+  private final SendWindow backlog;
+  private final SendWindow live;
   private final RateMeter backlogRate = new RateMeter(Duration.ofSeconds(1));
-  private long liveWindowBytes = INITIAL_LIVE_WINDOW_BYTES;
+  private long liveWindowBytes;
   private volatile Duration baseRoundTripTime = Duration.ZERO;
   private volatile long creditBytesPerSecond;
 
-  FlowControl(boolean throttleBacklog) {
-    this.throttleBacklog = throttleBacklog;
-    if (!throttleBacklog) {
-      // Even an unthrottled drain must fit in the heap.
-      backlog.setLimits(Long.MAX_VALUE, MAX_LIVE_WINDOW_BYTES);
-    }
+  FlowControl(FederationConfig config) {
+    throttleBacklog = config.throttleBacklog();
+    minWindowBytes = Math.min((long) config.bulkConnections() * CHUNK_BYTES, MAX_WINDOW_BYTES);
+    liveWindowBytes = minWindowBytes;
+    live = new SendWindow(Long.MAX_VALUE, minWindowBytes);
+    // Even an unthrottled drain must fit in the heap.
+    backlog = new SendWindow(Long.MAX_VALUE, throttleBacklog ? minWindowBytes : MAX_WINDOW_BYTES);
   }
 
   public Permit acquireBacklog(Flow flow, long costBytes) {
@@ -70,14 +77,18 @@ public final class FlowControl {
     this.baseRoundTripTime = baseRoundTripTime;
     this.creditBytesPerSecond = bytesPerSecond;
     if (throttleBacklog) {
-      long windowMillis = baseRoundTripTime.plus(PROCESSING_ALLOWANCE).toMillis();
-      backlog.setLimits(bytesPerSecond, bytesPerSecond * windowMillis / 1000);
+      long creditedBytes =
+          bytesPerSecond * baseRoundTripTime.plus(PROCESSING_ALLOWANCE).toMillis() / 1000;
+      // In a link far slower than the credit, requests would otherwise queue until they time out.
+      long deliverableBytes = getBacklogBytesPerSecond() * MAX_BACKLOG_QUEUEING_SECONDS;
+      backlog.setLimits(
+          bytesPerSecond,
+          Math.clamp(Math.min(creditedBytes, deliverableBytes), minWindowBytes, MAX_WINDOW_BYTES));
     }
   }
 
   private synchronized void resizeLiveWindow(long byteCount) {
-    liveWindowBytes =
-        Math.clamp(liveWindowBytes + byteCount, MIN_LIVE_WINDOW_BYTES, MAX_LIVE_WINDOW_BYTES);
+    liveWindowBytes = Math.clamp(liveWindowBytes + byteCount, minWindowBytes, MAX_WINDOW_BYTES);
     live.setLimits(Long.MAX_VALUE, liveWindowBytes);
   }
 }

@@ -73,7 +73,7 @@ public final class PeerLink {
                     HostAndPort.fromString(address.getValue()),
                     site.config().bulkConnections()))
             .toList();
-    this.flowControl = new FlowControl(site.config().throttleBacklog());
+    this.flowControl = new FlowControl(site.config());
     this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
     this.settlingDeadline = firstContactDeadline;
     this.lastContactTime = site.clock().instant();

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.federation.link.FlowControl;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.FileChunk;
@@ -25,7 +26,6 @@ import java.util.function.LongFunction;
  * which saves a round trip, and skips ahead when a reply shows that the receiver has more.
  */
 public final class FileTransfer {
-  private static final int CHUNK_BYTES = 256 << 10;
 
   private final LocalSite site;
   private final Route route;
@@ -67,9 +67,9 @@ public final class FileTransfer {
   private void sendChunks(LongFunction<Permit> window) {
     long nextOffset = 0;
     do {
-      Permit permit = window.apply(Math.min(CHUNK_BYTES, file.getSize() - nextOffset));
+      Permit permit = window.apply(Math.min(FlowControl.CHUNK_BYTES, file.getSize() - nextOffset));
       long offset = Math.max(nextOffset, receivedBytes.get());
-      int length = (int) Math.min(CHUNK_BYTES, file.getSize() - offset);
+      int length = (int) Math.min(FlowControl.CHUNK_BYTES, file.getSize() - offset);
       referenceCount.incrementAndGet();
       site.tasks().start("send a file chunk", () -> sendChunk(offset, length, permit));
       nextOffset = offset + length;

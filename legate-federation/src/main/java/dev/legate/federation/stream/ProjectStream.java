@@ -97,7 +97,7 @@ final class ProjectStream implements AutoCloseable {
     if (needsSnapshot(acknowledged)) {
       acknowledged = sendSnapshot(route);
     }
-    close();
+    discardSnapshot();
     VersionVector sent = acknowledged;
     Queue<CompletableFuture<Void>> deliveries = new ArrayDeque<>();
     CompletableFuture<Void> filesSent = CompletableFuture.completedFuture(null);
@@ -125,9 +125,18 @@ final class ProjectStream implements AutoCloseable {
     }
   }
 
-  /** Discards a partly sent snapshot. */
+  /** Makes the next attempt build its snapshot or closure again. */
+  void discardPreparedPacks() {
+    repair = null;
+    discardSnapshot();
+  }
+
   @Override
   public void close() {
+    discardPreparedPacks();
+  }
+
+  private void discardSnapshot() {
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
@@ -292,7 +301,7 @@ final class ProjectStream implements AutoCloseable {
     VersionVector applied = result.getApplied();
     if (needsSnapshot(applied)) {
       if (result.hasRefusal() || !VersionVectors.covers(snapshot.getApplied(), applied)) {
-        close();
+        discardSnapshot();
         throw new RefusedException(
             Code.STREAM_GAP, key.peer() + " has records that the snapshot lacks");
       }

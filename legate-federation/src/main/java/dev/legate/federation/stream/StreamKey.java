@@ -1,4 +1,4 @@
 package dev.legate.federation.stream;
 
-/** Identifies what this site sends of one project to one peer. */
+/** Identifies what this site exchanges with one peer for one project. */
 record StreamKey(long projectId, String peer) {}

@@ -15,24 +15,20 @@ import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Divergence;
-import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.federation.proto.DeliveredRecord;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import dev.legate.federation.site.ProjectWatcher;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,19 +44,6 @@ public final class StreamReceiver {
   static final SiteMethod<SnapshotDelivery, Empty> INSTALL_SNAPSHOT =
       new SiteMethod<>("InstallSnapshot", SnapshotDelivery.parser(), Empty.parser());
 
-  private record IncomingRecord(ProjectRecord record, ByteString encoded, ObjectPayload objects) {
-    static IncomingRecord decode(DeliveredRecord delivered) {
-      ByteString encoded = delivered.getEncodedRecord();
-      return new IncomingRecord(
-          Messages.parse(ProjectRecord.parser(), encoded), encoded, delivered.getObjects());
-    }
-
-    VersionVector addTo(VersionVector vector) {
-      StreamHead head = new LoggedRecord(0, record, encoded, 0).computeHead();
-      return VersionVectors.advance(vector, record.getOrigin(), head);
-    }
-  }
-
   /** The records that can be applied now, and what the one after them lacks. */
   private record Plan(
       VersionVector received,
@@ -70,6 +53,7 @@ public final class StreamReceiver {
 
   private final LocalSite site;
   private final ProjectWatcher watcher;
+  private final WaitingDeliveries waiting = new WaitingDeliveries();
 
   public StreamReceiver(LocalSite site, ProjectWatcher watcher) {
     this.site = site;
@@ -91,12 +75,9 @@ public final class StreamReceiver {
       // The project was purged here before the sender stored its last acknowledgement.
       return DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build();
     }
-    List<IncomingRecord> records =
-        delivery.getRecordsList().stream().map(IncomingRecord::decode).toList();
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
-      awaitPredecessors(projectId, delivery.getAfter());
-      awaitCatalog(projectId, records);
+      List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
       return records.isEmpty() ? readResult(projectId).build() : apply(sender, projectId, records);
     } catch (RefusedException e) {
       return readResult(projectId).setRefusal(e.getRefusal()).build();
@@ -123,6 +104,19 @@ public final class StreamReceiver {
     }
   }
 
+  /** Returns the records to apply, which may include those of later deliveries. */
+  private List<IncomingRecord> awaitTurn(StreamKey key, Delivery delivery) {
+    WaitingDeliveries.Entry entry = new WaitingDeliveries.Entry(delivery);
+    awaitCatalog(key.projectId(), entry.getCatalogVersion());
+    waiting.add(key, entry);
+    try {
+      awaitPredecessors(key.projectId(), delivery.getAfter());
+    } finally {
+      waiting.remove(key, entry);
+    }
+    return waiting.takeGroup(key, entry);
+  }
+
   private void awaitPredecessors(long projectId, VersionVector after) {
     Predicate<ProjectView> readyOrStopped =
         view ->
@@ -133,12 +127,7 @@ public final class StreamReceiver {
     }
   }
 
-  private void awaitCatalog(long projectId, List<IncomingRecord> records) {
-    long version =
-        records.stream()
-            .mapToLong(incoming -> incoming.record().getCatalogVersion())
-            .max()
-            .orElse(0);
+  private void awaitCatalog(long projectId, long version) {
     if (projectId != CATALOG_ID
         && site.catalog().getVersion() < version
         && !watcher.awaitCondition(

@@ -24,6 +24,7 @@ import dev.legate.federation.proto.ExpediteRequest;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -269,6 +270,9 @@ public final class StreamScheduler implements RecordListener {
       } catch (RuntimeException e) {
         if (e instanceof RefusedException refused && refused.getCode() == Code.STREAM_FAULT) {
           peerFaults.put(key, refused.getRefusal().getMessage());
+        } else if (e instanceof UncheckedIOException) {
+          // A pack that was built for the peer is deleted as an orphan during a long cut.
+          stream.discardPreparedPacks();
         }
         logger
             .atLevel(attempt == FAILURE_COUNT_TO_WARN ? Level.WARN : Level.DEBUG)

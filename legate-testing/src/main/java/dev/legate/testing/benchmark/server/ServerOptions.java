@@ -39,6 +39,9 @@ public final class ServerOptions {
       description = "Sets a configuration key of Legate.")
   private Map<String, String> configOverrides = new HashMap<>();
 
+  @Option(names = "--nodes", description = "Nodes in each Legate site.")
+  private int nodeCount = 3;
+
   @Option(names = "--jvm-option", description = "Adds a JVM option to Legate's nodes.")
   private List<String> jvmOptions = new ArrayList<>();
 
@@ -85,6 +88,7 @@ public final class ServerOptions {
     TestCluster.Builder builder =
         TestCluster.builder()
             .productionJvm()
+            .nodesPerSite(nodeCount)
             .parentDirectory(directory)
             .jvmOptions("-XX:ActiveProcessorCount=" + coreCount)
             .jvmOptions(jvmOptions.toArray(String[]::new));
