@@ -59,10 +59,10 @@ final class MergeBuilder implements AutoCloseable {
   /** Returns the new tip of the target, which is the old one if it already contains the review. */
   ObjectId buildCommits(MergeOptions options, PersonIdent committer)
       throws IOException, MergeConflictException {
-    ObjectId treeId = buildTree();
-    if (treeId.equals(target.getTree()) && isInTarget(head)) {
+    if (isInTarget(head)) {
       return target;
     }
+    ObjectId treeId = buildTree();
     return switch (options.getMethod()) {
       case MERGE -> {
         ObjectId mergedId =

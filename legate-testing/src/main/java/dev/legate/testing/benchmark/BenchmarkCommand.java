@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       LatencyBenchmark.class,
       PageBenchmark.class,
       ThroughputBenchmark.class,
+      ReviewBenchmark.class,
       PeakBenchmark.class,
       MonorepoBenchmark.class,
       LargePushBenchmark.class,
