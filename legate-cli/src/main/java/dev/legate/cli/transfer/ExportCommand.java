@@ -81,7 +81,7 @@ public final class ExportCommand implements Callable<Integer> {
         int number = summary.path("number").asInt();
         ObjectNode review = summary.deepCopy();
         review.set(
-            "revisions", api.getAllPages("%s/pulls/%d/revisions".formatted(extensions, number)));
+            "revisions", api.getAllPages("%s/reviews/%d/revisions".formatted(extensions, number)));
         review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
         review.set(
             "review_comments",
