@@ -70,9 +70,10 @@ build_if_stale() {
   touch "$stamp.pending"
   # Unlinked rather than overwritten, so that running JVMs keep their open jars.
   rm -rf "$repository_root/$module/target/lib"
-  (cd "$repository_root" &&
-    mvn --batch-mode --quiet -Dquick -Dmaven.test.skip --projects "$module" --also-make package >&2) ||
-    exit_with_error "the build of $module failed"
+  local output
+  output=$(cd "$repository_root" &&
+    mvn --batch-mode --quiet -Dquick -Dmaven.test.skip --projects "$module" --also-make package 2>&1) ||
+    exit_with_error "the build of $module failed:"$'\n'"$output"
   cp "$repository_root/$module/target/$module"-*.jar "$repository_root/$module/target/lib/"
   mv "$stamp.pending" "$stamp"
 }

@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * cluster's own listeners show that the range is in use.
  */
 final class PortAllocator {
-  // Below the ephemeral ranges of Linux and macOS, so that no client socket takes a node's port.
-  private static final int FIRST_PORT = 20_000;
+  // Ephemeral ranges start as low as 16384, and a client socket must not take a killed node's port.
+  private static final int FIRST_PORT = 10_100;
   private static final int BLOCK_SIZE = 50;
-  private static final int BLOCK_COUNT = 220;
+  private static final int BLOCK_COUNT = 120;
 
   private static @Nullable FileChannel lockChannel;
 
