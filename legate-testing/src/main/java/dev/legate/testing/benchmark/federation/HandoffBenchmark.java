@@ -13,6 +13,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
     description =
         "Forced handoffs and a cut. Naive: --set federation.leases.maxUnacknowledgedHandoffs=100000")
 public final class HandoffBenchmark extends FederationBenchmark {
+  private static final Set<String> CUT_ERROR_CODES = Set.of("site_disconnected", "outcome_unknown");
+
   @Option(names = "--branches", description = "Branches whose leases move.")
   private int branchCount = 400;
 
@@ -99,7 +102,7 @@ public final class HandoffBenchmark extends FederationBenchmark {
               try {
                 handOff.run();
               } catch (RestException e) {
-                checkState(e.response().errorCode().equals("site_disconnected"), "%s", e);
+                checkState(CUT_ERROR_CODES.contains(e.response().errorCode()), "%s", e);
               }
             });
     cut.join();

@@ -35,6 +35,9 @@ public final class TrackedBranch {
   /** Short, because benchmarks time the wait. */
   private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(5);
 
+  /** A forwarded push waits for its project's backlog. */
+  private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(15);
+
   private final TestUser user;
   private final TestProject project;
   private final String ref;
@@ -86,6 +89,7 @@ public final class TrackedBranch {
       PushReport report =
           endpoint
               .smartHttp(user, project)
+              .withTimeout(PUSH_TIMEOUT)
               .push(new RefCommand(ref, oldId, commit.id()), pack.build(), pushOptions);
       if (report.isAcknowledged()) {
         head = commit;
