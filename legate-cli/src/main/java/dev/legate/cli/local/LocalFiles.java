@@ -51,7 +51,7 @@ public final class LocalFiles {
     try (Stream<Path> paths = Files.walk(source)) {
       MoreFiles.createParentDirectories(target);
       for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)), COPY_ATTRIBUTES);
+        Files.copy(path, target.resolve(source.relativize(path).toString()), COPY_ATTRIBUTES);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

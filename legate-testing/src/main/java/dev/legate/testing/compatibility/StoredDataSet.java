@@ -1,0 +1,119 @@
+package dev.legate.testing.compatibility;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.legate.cli.local.LocalCluster;
+import dev.legate.cli.local.LocalFiles;
+import dev.legate.cli.local.Polling;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The data directories of two one-node sites in a ZIP file, with what they must contain. Each
+ * released format version keeps one, which every later release has to open.
+ *
+ * @param refs the refs at the replica, whose last writes have not reached the primary
+ */
+public record StoredDataSet(
+    String adminToken, TestUser user, TestProject project, Map<String, String> refs) {
+  static final List<String> SITES = List.of("frankfurt", "bangalore");
+  static final String BRANCH = "bangalore/offline";
+  static final String COMMENT = "Written while the link was down";
+  static final String LFS_PATH = "model.bin";
+  static final String LFS_CONTENT = "Stored outside Git";
+
+  private static final String MANIFEST = "manifest.json";
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Writes a data set in the current format to the ZIP file named by the only argument. */
+  public static void main(String[] arguments) throws IOException {
+    Path directory = Files.createTempDirectory("legate");
+    try (TestCluster cluster =
+            TestCluster.builder()
+                .nodesPerSite(1)
+                .parentDirectory(directory)
+                .config("storage.repackObjectCount", 6)
+                .start();
+        FileSystem archive =
+            FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+      StoredDataSet dataSet = populate(cluster, directory.resolve("clone"));
+      cluster.local().stop();
+      Files.write(archive.getPath(MANIFEST), MAPPER.writeValueAsBytes(dataSet));
+      for (TestNode node : cluster.nodes()) {
+        LocalFiles.copyRecursively(node.dataDirectory(), archive.getPath("/" + node.site()));
+      }
+    } finally {
+      LocalFiles.deleteRecursively(directory);
+    }
+  }
+
+  /** Replaces the data of a cluster that has not been started. */
+  static StoredDataSet install(Path archiveFile, LocalCluster cluster) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
+      for (String site : SITES) {
+        Path dataDirectory = cluster.getDirectory().dataDirectory(site + "-1");
+        LocalFiles.deleteRecursively(dataDirectory);
+        LocalFiles.copyRecursively(archive.getPath(site), dataDirectory);
+      }
+      StoredDataSet dataSet =
+          MAPPER.readValue(Files.readAllBytes(archive.getPath(MANIFEST)), StoredDataSet.class);
+      Path descriptor = cluster.getDirectory().descriptorFile();
+      Files.writeString(
+          descriptor,
+          Files.readString(descriptor)
+              .replace(cluster.getDescriptor().adminToken(), dataSet.adminToken()));
+      return dataSet;
+    }
+  }
+
+  private static StoredDataSet populate(TestCluster cluster, Path directory) {
+    TestUser user = cluster.createUser("asha");
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+    git.run("lfs", "install", "--local");
+    git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    for (int version = 1; version <= 5; version++) {
+      git.commitFile(
+          "README.md", "A line that deltas can copy\n".repeat(20) + version, "Version " + version);
+    }
+    git.run("tag", "--annotate", "--message=First release", "v1");
+    git.run("push", "origin", "main", "v1");
+    cluster.awaitConvergence();
+    checkState(
+        Polling.waitUntil(
+            ClusterClient.TIMEOUT,
+            () -> cluster.nodes().stream().allMatch(StoredDataSet::hasPackFile)),
+        "No repack ran");
+
+    cluster.cutLinkAndAwaitDetection();
+    git.commitFile(LFS_PATH, LFS_CONTENT, "Add a model");
+    git.run("push", "--push-option=review.create", "origin", "HEAD:refs/heads/" + BRANCH);
+    cluster
+        .replica()
+        .api(user)
+        .post(project.apiPath("/issues/1/comments"), Map.of("body", COMMENT));
+    return new StoredDataSet(cluster.admin().token(), user, project, git.listRemoteRefs("origin"));
+  }
+
+  private static boolean hasPackFile(TestNode node) {
+    try (Stream<Path> files = Files.walk(node.dataDirectory())) {
+      return files.anyMatch(file -> file.toString().endsWith(".pack"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

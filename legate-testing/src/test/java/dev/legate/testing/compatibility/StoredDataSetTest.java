@@ -1,0 +1,71 @@
+package dev.legate.testing.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.local.ClusterSpec;
+import dev.legate.cli.local.LocalCluster;
+import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoredDataSetTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "format-1.zip")
+  void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
+    ClusterSpec spec =
+        new ClusterSpec(
+            StoredDataSet.SITES,
+            1,
+            0,
+            List.of(),
+            false,
+            Map.of(),
+            List.of("-XX:TieredStopAtLevel=1"));
+    LocalCluster local =
+        LocalCluster.create(directory.resolve("cluster"), spec, OptionalInt.empty());
+    StoredDataSet dataSet =
+        StoredDataSet.install(Path.of("src/test/resources/compatibility", fileName), local);
+    try {
+      local.start(LocalCluster.Lifetime.ATTACHED);
+      ClusterClient cluster = new ClusterClient(local.getDescriptor());
+      cluster.awaitConvergence();
+
+      for (TestSite site : cluster.sites()) {
+        assertHasDataAndTakesWrites(site, dataSet);
+      }
+    } finally {
+      local.kill();
+    }
+  }
+
+  private void assertHasDataAndTakesWrites(TestSite site, StoredDataSet dataSet) {
+    StockGit git =
+        StockGit.clone(
+            directory.resolve(site.name()), site.remoteUrl(dataSet.user(), dataSet.project()));
+    git.run("fsck", "--strict");
+    git.run("lfs", "install", "--local");
+    git.run("switch", StoredDataSet.BRANCH);
+    git.commitFile("new.txt", site.name(), "Write after the upgrade");
+    String output = git.run("push", "origin", "HEAD:refs/for/main/" + site.name()).output();
+
+    assertThat(git.listRemoteRefs("origin")).containsAllEntriesOf(dataSet.refs());
+    assertThat(git.directory().resolve(StoredDataSet.LFS_PATH))
+        .hasContent(StoredDataSet.LFS_CONTENT);
+    assertThat(
+            site.api(dataSet.user())
+                .get(dataSet.project().apiPath("/issues/1/comments"))
+                .findValuesAsText("body"))
+        .containsExactly(StoredDataSet.COMMENT);
+    assertThat(PushReport.parseReviewNumbers(output)).hasSize(1).doesNotContain(1);
+  }
+}
