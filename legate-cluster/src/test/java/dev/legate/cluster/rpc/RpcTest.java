@@ -11,6 +11,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,7 @@ class RpcTest {
     server =
         new RpcServer(
             "frankfurt",
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             authority.issue("frankfurt", "a", directory.resolve("a")));
     server.start();
     client = new RpcClient(authority.issue("bangalore", "b", directory.resolve("b")));

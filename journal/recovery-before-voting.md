@@ -1,0 +1,56 @@
+# Recovery before voting
+
+## Problem
+
+Raft assumes that a disk keeps what it synced. Stop C, commit on A and B, stop both, give B an old or
+empty disk, and start B and C: they elect a leader without the write. A prototype lost entries this way
+with both Ratis and SOFAJRaft.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An ID on each disk | Catches an empty disk, not an old one. |
+| Rejoin as a non-voter until caught up | Needs a leader, so a site that restarts all at once never recovers, and needs a second protocol for that case. |
+| Ask the other members, then act as if their highest term and log were one's own | Chosen. One rule covers both cases, and the election stays Ratis's. |
+
+Only the third was built. It is `RecoveryGuard`, a filter on Raft's messages. The first sketch filtered
+only votes. That is not enough: a node that forgot term 6 would acknowledge entries from a paused leader
+of term 5. It also has to stay out of read quorums.
+
+The price is availability. With one node down, restarting a second stops their shards until the first
+returns, where plain Raft would continue.
+
+For the operator's override we first planned a jump in the term, on which the other members would
+discard their state. Then a restore run by mistake on one node of a live site would have erased the
+other two. A lineage ID makes the two sides ignore each other instead.
+
+## What reading Ratis 3.3.1 found
+
+| Finding | Response |
+|---|---|
+| The read index skips the heartbeat while the commit index is unchanged (`ReadIndexHeartbeats`), so a paused, deposed leader can serve an old state. Read in the source, not reproduced. | Our own quorum check. A follower counts itself, so it needs one round trip instead of two. This also avoids RATIS-2872. |
+| RATIS-2906: entry 0 can be acknowledged before its flush. | Entry 0 is always a membership entry. Flushes are ordered, so no data is acknowledged before it is durable. |
+| RATIS-2902: queued log writes during a snapshot installation. | Ratis never installs one. The member is closed, imports it, and reopens. |
+| A repeated append is acknowledged from the cache, flushed or not. | Appends are serialized, and checked against the flush index. |
+| The leader never lowers a follower's match index. | Our own appender. |
+| The directory of a new segment is not synced. | Synced in the state machine's flush hook. |
+| After a restart, whatever is in the page cache counts as flushed. | The open segment is rewritten before the member opens. |
+| `NotLeaderException` also fails entries that are already in the log. | Treated as an unknown outcome, and retried under the same batch number. |
+| A leader commits only what it has flushed itself, and keeps sending heartbeats while its disk hangs. | It gives up after 5 s. |
+
+## What the tests found
+
+The test that makes two nodes' writes fail (`prlimit --fsize=0`) hung after the restart. Ratis writes its
+term to a temporary file and renames it on close, even if the write failed, so a full disk leaves an
+empty `raft-meta` and the member never opens again. We had read that class's callers and missed it. The
+file is now rebuilt, which is safe only because the guard assumes that every vote was forgotten.
+
+gRPC kept failing calls to a node that had just started, from its cached connection failure. Channels
+now dial again on the next call.
+
+## Exactly once
+
+Request IDs cover only commands that write a record, and a refusal after an interrupted attempt would
+still have meant "outcome unknown". Numbering the batches of each proposer costs one more key per entry,
+and makes every retry safe and every refusal final. That is why no push fails when a leader dies.
