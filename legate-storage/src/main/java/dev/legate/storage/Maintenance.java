@@ -67,7 +67,7 @@ final class Maintenance implements AutoCloseable {
     this.resources = resources;
     this.shards = shards;
     this.scrubMarker = scrubMarker;
-    var budget = new IoBudget(resources.config().maintenanceBytesPerSecond());
+    var budget = new MaintenanceBudget(resources.config());
     this.repacker = new Repacker(resources, budget);
     this.scrubber = new Scrubber(resources, budget);
 

@@ -18,12 +18,12 @@ import org.eclipse.jgit.lib.ObjectId;
  */
 final class Repacker {
   private final NodeResources resources;
-  private final IoBudget budget;
+  private final MaintenanceBudget budget;
 
   /** Leaves a thread for incremental repacks. */
   private final Semaphore fullRepackPermit = new Semaphore(1);
 
-  Repacker(NodeResources resources, IoBudget budget) {
+  Repacker(NodeResources resources, MaintenanceBudget budget) {
     this.resources = resources;
     this.budget = budget;
   }
@@ -56,7 +56,7 @@ final class Repacker {
     Timer.Sample sample = Timer.start();
     Inventory inventory = Inventory.take(project);
     List<PackInfo> outputs = new ArrayList<>();
-    try (var builder = new PackBuilder(project.getSource())) {
+    try (var builder = new PackBuilder(project.getSource(), budget.newThrottlingMonitor())) {
       for (ObjectId id : inventory.listIds(inputs)) {
         builder.add(id);
       }
@@ -73,13 +73,13 @@ final class Repacker {
     Inventory inventory = Inventory.take(project);
     List<PackInfo> outputs = new ArrayList<>();
     // Review refs stay out of this pack, so that a default clone can be served as a copy of it.
-    try (var builder = new PackBuilder(source)) {
+    try (var builder = new PackBuilder(source, budget.newThrottlingMonitor())) {
       builder.optimizeForFetches();
       builder.addReachable(inventory.tips());
       publishUnlessEmpty(builder, PackInfo.Kind.REACHABLE, outputs);
     }
     List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
-    try (var builder = new PackBuilder(source)) {
+    try (var builder = new PackBuilder(source, budget.newThrottlingMonitor())) {
       for (ObjectId id : inventory.listAllIds()) {
         if (!reachable.contains(id)) {
           builder.add(id);

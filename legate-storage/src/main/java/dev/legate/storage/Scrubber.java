@@ -27,10 +27,10 @@ final class Scrubber {
   private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
 
   private final NodeResources resources;
-  private final IoBudget budget;
+  private final MaintenanceBudget budget;
   private volatile @Nullable RepairSource repairSource;
 
-  Scrubber(NodeResources resources, IoBudget budget) {
+  Scrubber(NodeResources resources, MaintenanceBudget budget) {
     this.resources = resources;
     this.budget = budget;
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param minimumFreeBytes free disk space below which uploads are refused
  * @param repackObjectCount number of a project's hot objects that starts a repack
  * @param maintenanceBytesPerSecond budget shared by repacking and scrubbing
+ * @param maintenanceProcessors processors that repacking may keep busy on average
  * @param scrubInterval pause between two passes that verify every file and delete orphans
  * @param orphanGracePeriod time for which a file that no command has named is kept
  */
@@ -23,6 +24,7 @@ public record StorageConfig(
     long minimumFreeBytes,
     int repackObjectCount,
     long maintenanceBytesPerSecond,
+    double maintenanceProcessors,
     Duration scrubInterval,
     Duration orphanGracePeriod) {
 
@@ -33,6 +35,10 @@ public record StorageConfig(
     requireAtLeast("minimumFreeBytes", minimumFreeBytes, 0);
     requireAtLeast("repackObjectCount", repackObjectCount, 1);
     requireAtLeast("maintenanceBytesPerSecond", maintenanceBytesPerSecond, 1 << 20);
+    checkArgument(
+        maintenanceProcessors > 0,
+        "maintenanceProcessors=%s must be positive",
+        maintenanceProcessors);
     checkArgument(scrubInterval.isPositive(), "scrubInterval=%s must be positive", scrubInterval);
     checkArgument(
         orphanGracePeriod.isPositive(), "orphanGracePeriod=%s must be positive", orphanGracePeriod);
@@ -46,6 +52,7 @@ public record StorageConfig(
         1L << 30,
         512,
         64L << 20,
+        Runtime.getRuntime().availableProcessors() / 8.0,
         Duration.ofHours(24),
         Duration.ofHours(24));
   }

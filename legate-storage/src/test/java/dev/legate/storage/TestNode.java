@@ -67,6 +67,7 @@ final class TestNode implements AutoCloseable {
         minimumFreeBytes,
         repackObjectCount,
         1L << 40,
+        2,
         Duration.ofDays(1),
         Duration.ofDays(1));
   }

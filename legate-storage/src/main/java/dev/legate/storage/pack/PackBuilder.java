@@ -15,6 +15,7 @@ import org.eclipse.jgit.internal.storage.file.PackBitmapIndexWriterV1;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ProgressMonitor;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.storage.pack.PackConfig;
 
@@ -25,8 +26,14 @@ public final class PackBuilder implements AutoCloseable {
   private final PackConfig config = new PackConfig();
   private final PackWriter writer;
   private final RevWalk walk;
+  private final ProgressMonitor monitor;
 
   public PackBuilder(ObjectSource source) {
+    this(source, NullProgressMonitor.INSTANCE);
+  }
+
+  public PackBuilder(ObjectSource source, ProgressMonitor monitor) {
+    this.monitor = monitor;
     this.source = source;
     config.setThreads(1);
     config.setIndexVersion(PackFiles.INDEX_VERSION);
@@ -51,11 +58,12 @@ public final class PackBuilder implements AutoCloseable {
 
   /** Adds everything that {@code tips} reach. Call it at most once, before any other addition. */
   public void addReachable(Collection<? extends ObjectId> tips) throws IOException {
-    writer.preparePack(NullProgressMonitor.INSTANCE, new HashSet<>(tips), Set.of());
+    writer.preparePack(monitor, new HashSet<>(tips), Set.of());
   }
 
   /** Adds one object, unless it is pruned or already added. */
   public void add(ObjectId id) throws IOException {
+    monitor.update(1);
     if (!writer.willInclude(id)) {
       int type = reader.findType(id);
       if (type != OBJ_BAD) {
@@ -70,7 +78,7 @@ public final class PackBuilder implements AutoCloseable {
 
   /** Writes a plain Git pack. */
   public void writeTo(OutputStream output) throws IOException {
-    writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, output);
+    writer.writePack(monitor, monitor, output);
   }
 
   /** Writes a durable stored pack, through the stream that {@code throttle} returns. */
@@ -81,7 +89,7 @@ public final class PackBuilder implements AutoCloseable {
       var index = new ByteArrayOutputStream();
       writer.writeIndex(index);
       var bitmaps = new ByteArrayOutputStream();
-      if (writer.prepareBitmapIndex(NullProgressMonitor.INSTANCE)) {
+      if (writer.prepareBitmapIndex(monitor)) {
         writer.writeBitmapIndex(new PackBitmapIndexWriterV1(bitmaps));
       }
       return PackFiles.publish(source, kind, file, index.toByteArray(), bitmaps.toByteArray());

@@ -69,6 +69,10 @@ final class PackHandle extends CachedPack implements Pack, Closeable {
     return id;
   }
 
+  long getEndOffset(StoredEntry entry) {
+    return indexes.reverseIndex.findNextOffset(entry.offset(), indexes.footer.getEntriesEnd());
+  }
+
   /** Copies the compressed data of one entry. */
   void copyEntryData(StoredEntry entry, PackOutputStream output) throws IOException {
     int rank = indexes.reverseIndex.findPosition(entry.offset());

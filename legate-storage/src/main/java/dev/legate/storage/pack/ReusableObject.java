@@ -1,5 +1,6 @@
 package dev.legate.storage.pack;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 
 import dev.legate.storage.proto.PackInfo;
@@ -53,6 +54,8 @@ final class ReusableObject extends ObjectToPack {
 
   /** Describes a stored entry to the pack writer. */
   static final class Representation extends StoredObjectRepresentation {
+    private static final int INCOMPRESSIBLE_PERCENT = 70;
+
     private final StoredEntry entry;
     private final @Nullable ObjectId baseId;
     private final boolean searchesDeltas;
@@ -82,8 +85,18 @@ final class ReusableObject extends ObjectToPack {
     @Override
     public boolean wasDeltaAttempted() {
       return !searchesDeltas
+          || isIncompressible()
           || (entry.pack() instanceof PackHandle pack
               && pack.info.getKind() != PackInfo.Kind.INCREMENTAL);
+    }
+
+    /** Archives and media have no deltas, and a search is slowest when it finds no match. */
+    private boolean isIncompressible() {
+      long endOffset =
+          entry.pack() instanceof PackHandle pack ? pack.getEndOffset(entry) : entry.data().size();
+      return entry.header().type() == OBJ_BLOB
+          && 100 * (endOffset - entry.dataOffset())
+              > INCOMPRESSIBLE_PERCENT * entry.header().inflatedSize();
     }
   }
 }
