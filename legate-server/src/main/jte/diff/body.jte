@@ -1,4 +1,5 @@
 @import static dev.legate.server.web.page.Formats.formatBytes
+@import static dev.legate.server.web.page.Formats.formatDuration
 @import dev.legate.server.diff.CommitRange
 @import dev.legate.server.diff.DiffService
 @import dev.legate.server.diff.FileChange
@@ -30,7 +31,7 @@
 @elseif(file.diff().content() == FileDiff.Content.BINARY)
   <p class="empty">Binary file.</p>
 @elseif(file.diff().content() == FileDiff.Content.TOO_LARGE)
-  <p class="empty">Too large to compare here. The limits are ${formatBytes(DiffService.MAX_FILE_BYTES)} for a file and ${formatBytes(DiffService.MAX_TOTAL_BYTES)} for all files.</p>
+  <p class="empty">Too large to compare here. The limits are ${formatBytes(DiffService.MAX_FILE_BYTES)} for a file, and ${formatBytes(DiffService.MAX_TOTAL_BYTES)} or ${formatDuration(DiffService.TIMEOUT)} for all files.</p>
 @elseif(file.blocks().isEmpty())
   <p class="empty">Empty file.</p>
 @endif

@@ -1,5 +1,7 @@
 package dev.legate.server.browse;
 
+import com.google.common.base.Splitter;
+import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,18 +82,18 @@ public final class BrowseService {
   /** Returns the entry at {@code path}; the empty path is the root directory. */
   public Optional<TreeEntry> findEntry(Repository repository, CommitInfo commit, String path)
       throws IOException {
-    if (path.isEmpty()) {
-      return Optional.of(new TreeEntry("", FileMode.TREE, commit.treeId()));
+    Optional<TreeEntry> entry = Optional.of(new TreeEntry("", FileMode.TREE, commit.treeId()));
+    // Comparing decoded names also finds a name that is not valid UTF-8.
+    for (String name : Splitter.on('/').omitEmptyStrings().split(path)) {
+      if (entry.isEmpty() || entry.get().kind() != TreeEntry.Kind.DIRECTORY) {
+        return Optional.empty();
+      }
+      entry =
+          listDirectory(repository, entry.get()).stream()
+              .filter(child -> child.name().equals(name))
+              .findFirst();
     }
-    if (path.startsWith("/")) {
-      return Optional.empty();
-    }
-    try (TreeWalk walk = TreeWalk.forPath(repository, path, commit.treeId())) {
-      return walk == null
-          ? Optional.empty()
-          : Optional.of(
-              new TreeEntry(walk.getPathString(), walk.getFileMode(0), walk.getObjectId(0)));
-    }
+    return entry;
   }
 
   /** Lists {@code directory}: subdirectories first, each group in Git's order. */
@@ -172,6 +174,7 @@ public final class BrowseService {
     DeadlineFilter deadline = new DeadlineFilter(HISTORY_TIMEOUT);
     List<BlameRange> ranges = new ArrayList<>();
     try (BlameGenerator generator = new BlameGenerator(repository, path)) {
+      generator.setDiffAlgorithm(new BoundedDiff());
       generator.push(null, commitId);
       while (generator.next()) {
         deadline.checkDeadline();

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,6 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.treewalk.EmptyTreeIterator;
 import org.eclipse.jgit.treewalk.TreeWalk;
-import org.eclipse.jgit.treewalk.filter.PathFilterGroup;
 import org.eclipse.jgit.treewalk.filter.TreeFilter;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +38,9 @@ public final class DiffService {
 
   /** Once a diff has read this many bytes, its remaining files are {@link Content#TOO_LARGE}. */
   public static final long MAX_TOTAL_BYTES = 512L << 20;
+
+  /** Once a diff has taken this long, its remaining files are {@link Content#TOO_LARGE}. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final long CACHE_BYTES = 48L << 20;
   private static final int BINARY_PROBE_BYTES = 8000;
@@ -89,7 +92,7 @@ public final class DiffService {
           if (filter.touchedPaths().isEmpty()) {
             return new TreeDiff(List.of(), false);
           }
-          TreeFilter paths = PathFilterGroup.createFromStrings(filter.touchedPaths());
+          TreeFilter paths = new DecodedPathFilter(filter.touchedPaths());
           return filter.apply(
               new TreeDiffer(reader).diffTrees(heads.base(), heads.head(), paths),
               new TreeDiffer(reader).diffTrees(oldTrees.base(), newBase, paths));
@@ -141,6 +144,7 @@ public final class DiffService {
     try (DiffFormatter formatter = new DiffFormatter(output)) {
       formatter.setReader(reader, new Config());
       formatter.setDetectRenames(true);
+      formatter.setDiffAlgorithm(new BoundedDiff());
       formatter.setBinaryFileThreshold(MAX_FILE_BYTES);
       formatter.format(range.base(), range.head());
     }
@@ -160,8 +164,7 @@ public final class DiffService {
             new SinglePath(trees, path),
             () ->
                 new TreeDiffer(reader)
-                    .diffTrees(
-                        trees.base(), trees.head(), PathFilterGroup.createFromStrings(path)));
+                    .diffTrees(trees.base(), trees.head(), new DecodedPathFilter(List.of(path))));
     Optional<FileDiff> file = pathDiff.findFile(path);
     if (file.isEmpty()) {
       return Optional.of(new LinePosition(path, line, false));
@@ -200,8 +203,12 @@ public final class DiffService {
   private TreeDiff computeIfAbsent(CacheKey key, DiffComputation computation) throws IOException {
     TreeDiff diff = cache.getIfPresent(key);
     if (diff == null) {
+      long startNanos = System.nanoTime();
       diff = computation.compute();
-      cache.put(key, diff);
+      // A timeout may be due to passing load, so its result is not kept.
+      if (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+        cache.put(key, diff);
+      }
     }
     return diff;
   }

@@ -30,10 +30,12 @@ public record FileChange(
         entry.getNewMode());
   }
 
+  public boolean hasBothSides() {
+    return type != ChangeType.ADD && type != ChangeType.DELETE;
+  }
+
   /** Returns whether the file exists on both sides with different modes. */
   public boolean changesMode() {
-    return type != ChangeType.ADD
-        && type != ChangeType.DELETE
-        && oldMode.getBits() != newMode.getBits();
+    return hasBothSides() && oldMode.getBits() != newMode.getBits();
   }
 }

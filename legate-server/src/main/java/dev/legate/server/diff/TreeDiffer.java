@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.eclipse.jgit.diff.DiffEntry;
 import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.eclipse.jgit.diff.DiffFormatter;
-import org.eclipse.jgit.diff.HistogramDiff;
+import org.eclipse.jgit.diff.EditList;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.diff.RawTextComparator;
 import org.eclipse.jgit.lib.Config;
@@ -25,10 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one {@link TreeDiff} within the limits of {@link DiffService}. */
 final class TreeDiffer {
-  /** Myers, the fallback for highly repetitive text, is quadratic in the line count. */
-  private static final int MAX_MYERS_LINE_COUNT = 10_000;
-
   private final ObjectReader reader;
+  private final long deadlineNanos = System.nanoTime() + DiffService.TIMEOUT.toNanos();
   private long remainingBytes = DiffService.MAX_TOTAL_BYTES;
 
   TreeDiffer(ObjectReader reader) {
@@ -37,19 +33,19 @@ final class TreeDiffer {
 
   TreeDiff diffTrees(@Nullable ObjectId oldTree, ObjectId newTree, TreeFilter pathFilter)
       throws IOException {
-    Map<String, FileChange> changes = new TreeMap<>();
+    List<FileChange> changes = new ArrayList<>();
     try (DiffFormatter scanner = new DiffFormatter(NullOutputStream.INSTANCE)) {
       scanner.setReader(reader, new Config());
       scanner.setPathFilter(pathFilter);
       scanner.setDetectRenames(true);
       scanner.getRenameDetector().setBigFileThreshold(DiffService.MAX_FILE_BYTES);
-      for (DiffEntry entry : scanner.scan(oldTree, newTree)) {
-        FileChange change = FileChange.from(entry);
-        changes.merge(change.newPath(), change, TreeDiffer::joinTypeChange);
-      }
+      scanner.scan(oldTree, newTree).stream()
+          .map(FileChange::from)
+          .sorted(Comparator.comparing(FileChange::newPath).thenComparing(FileChange::type))
+          .forEach(change -> appendChange(changes, change));
     }
     List<FileDiff> files = new ArrayList<>();
-    for (FileChange change : changes.values()) {
+    for (FileChange change : changes) {
       if (files.size() == DiffService.MAX_FILE_COUNT) {
         break;
       }
@@ -58,11 +54,12 @@ final class TreeDiffer {
     return new TreeDiff(List.copyOf(files), files.size() < changes.size());
   }
 
-  FileDiff diffFile(FileChange change) throws IOException {
+  private FileDiff diffFile(FileChange change) throws IOException {
     long oldSize = readSize(change.oldId(), change.oldMode());
     long newSize = readSize(change.newId(), change.newMode());
     if (Math.max(oldSize, newSize) > DiffService.MAX_FILE_BYTES
-        || oldSize + newSize > remainingBytes) {
+        || oldSize + newSize > remainingBytes
+        || System.nanoTime() - deadlineNanos > 0) {
       return new FileDiff(change, Content.TOO_LARGE, List.of());
     }
     remainingBytes -= oldSize + newSize;
@@ -71,8 +68,10 @@ final class TreeDiffer {
     if (DiffService.isBinary(oldBytes) || DiffService.isBinary(newBytes)) {
       return new FileDiff(change, Content.BINARY, List.of());
     }
-    return new FileDiff(
-        change, Content.TEXT, computeEdits(new RawText(oldBytes), new RawText(newBytes)));
+    EditList edits =
+        new BoundedDiff()
+            .diff(RawTextComparator.DEFAULT, new RawText(oldBytes), new RawText(newBytes));
+    return new FileDiff(change, Content.TEXT, edits.stream().map(LineEdit::from).toList());
   }
 
   static byte[] readContent(ObjectReader reader, ObjectId id, FileMode mode) throws IOException {
@@ -90,28 +89,26 @@ final class TreeDiffer {
         : 0;
   }
 
-  private static List<LineEdit> computeEdits(RawText oldText, RawText newText) {
-    HistogramDiff algorithm = new HistogramDiff();
-    if (oldText.size() + newText.size() > MAX_MYERS_LINE_COUNT) {
-      algorithm.setFallbackAlgorithm(null);
-    }
-    return algorithm.diff(RawTextComparator.DEFAULT, oldText, newText).stream()
-        .map(edit ->
-            new LineEdit(edit.getBeginA(), edit.getEndA(), edit.getBeginB(), edit.getEndB(), false))
-        .toList();
-  }
-
   /** JGit reports a file that became a symbolic link as a deletion and an addition of one path. */
-  private static FileChange joinTypeChange(FileChange first, FileChange second) {
-    FileChange deletion = first.type() == ChangeType.DELETE ? first : second;
-    FileChange addition = first.type() == ChangeType.DELETE ? second : first;
-    return new FileChange(
-        ChangeType.MODIFY,
-        deletion.oldPath(),
-        addition.newPath(),
-        deletion.oldId(),
-        addition.newId(),
-        deletion.oldMode(),
-        addition.newMode());
+  private static void appendChange(List<FileChange> changes, FileChange change) {
+    boolean changesType =
+        change.type() == ChangeType.DELETE
+            && !changes.isEmpty()
+            && changes.getLast().type() == ChangeType.ADD
+            && changes.getLast().newPath().equals(change.oldPath());
+    if (!changesType) {
+      changes.add(change);
+      return;
+    }
+    FileChange addition = changes.removeLast();
+    changes.add(
+        new FileChange(
+            ChangeType.MODIFY,
+            change.oldPath(),
+            addition.newPath(),
+            change.oldId(),
+            addition.newId(),
+            change.oldMode(),
+            addition.newMode()));
   }
 }

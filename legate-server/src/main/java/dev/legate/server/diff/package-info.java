@@ -1,2 +1,2 @@
-/** Differences between commits: changed files, hunks, patch IDs and line mapping. */
+/** Differences between commits: changed files, hunks and line mapping. */
 package dev.legate.server.diff;

@@ -12,6 +12,7 @@ import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -103,6 +104,38 @@ class DiffServiceTest {
         assertThat(text.findNewRow(line.newNumber())).isEqualTo(row);
       }
     }
+  }
+
+  @Test
+  void findsEvenlySpacedEditsInLongFile() throws IOException {
+    String oldText = IntStream.range(0, 90_000).mapToObj(line -> line + "\n").collect(joining());
+    String newText =
+        IntStream.range(0, 90_000)
+            .mapToObj(line -> line + (line % 3 == 0 ? "x\n" : "\n"))
+            .collect(joining());
+
+    TreeDiff diff =
+        diffs.diffCommits(reader, createRange(Map.of("a", oldText), Map.of("a", newText)));
+
+    assertThat(diff)
+        .extracting(TreeDiff::additions, TreeDiff::deletions)
+        .containsExactly(30_000, 30_000);
+  }
+
+  @Property(tries = 20)
+  void rowsReproduceBothLongFiles(
+      @ForAll Random random, @ForAll @IntRange(min = 1, max = 20_000) int distinctLineCount)
+      throws IOException {
+    String oldText =
+        random.ints(6000, 0, distinctLineCount).mapToObj(line -> line + "\n").collect(joining());
+    String newText =
+        oldText.lines().map(line -> (line + "\n").repeat(random.nextInt(3))).collect(joining())
+            + "end\n";
+    TextDiff text = diffText(oldText, newText);
+    List<DiffLine> rows = text.readRows(0, text.rowCount());
+
+    assertThat(joinRowsExcept(rows, Kind.ADDED)).isEqualTo(oldText);
+    assertThat(joinRowsExcept(rows, Kind.DELETED)).isEqualTo(newText);
   }
 
   @Test

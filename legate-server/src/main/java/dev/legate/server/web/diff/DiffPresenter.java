@@ -27,6 +27,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 public final class DiffPresenter {
   private static final int FILES_PER_PAGE = 100;
   private static final int EAGER_ROW_COUNT = 1200;
+  private static final int CHARACTERS_PER_ROW = 400;
   private static final int MAX_CHANGED_ROWS_PER_FILE = 1000;
 
   private final DiffService diffs;
@@ -50,25 +51,22 @@ public final class DiffPresenter {
             ? selectedIndex / FILES_PER_PAGE + 1
             : Math.min(request.page().number(), filesByPage.size());
 
-    boolean split = isSplit(request);
     List<FileView> views = new ArrayList<>();
     int rowCount = 0;
     for (FileDiff file : filesByPage.get(pageNumber - 1)) {
+      boolean split = isSplit(request) && file.change().hasBothSides();
       boolean eager =
           rowCount < EAGER_ROW_COUNT && !source.overlay().viewedPaths().contains(file.path());
       FileView view =
           eager || file.path().equals(selectedPath)
               ? loadFile(reader, source, file, split)
               : new FileView(source, file, split, true, List.of());
-      rowCount +=
-          view.blocks().stream()
-              .mapToInt(block -> block instanceof Rows(var rows) ? rows.size() : 1)
-              .sum();
+      rowCount += view.blocks().stream().mapToInt(DiffPresenter::countWrappedRows).sum();
       views.add(view);
     }
     return new DiffView(
         source,
-        split,
+        isSplit(request),
         new Slice<>(views, pageNumber, pageNumber < filesByPage.size(), source.pageUrl()),
         buildTree(source, filesByPage, pageNumber));
   }
@@ -82,7 +80,7 @@ public final class DiffPresenter {
             .diff()
             .findFile(query.get("path"))
             .orElseThrow(() -> HttpError.notFound("This diff has no file " + query.get("path")));
-    boolean split = isSplit(request);
+    boolean split = isSplit(request) && file.change().hasBothSides();
     if (!query.has("gap_start") || file.content() != FileDiff.Content.TEXT) {
       pages.render(request, "diff/file", Map.of("file", loadFile(reader, source, file, split)));
       return;
@@ -146,6 +144,13 @@ public final class DiffPresenter {
               text.hasAuthoredEdit(startRow, endRow),
               endRow == text.rowCount()));
     }
+  }
+
+  /** Counts a long line as the rows that it wraps to, so that minified files use up the budget. */
+  private static int countWrappedRows(DiffBlock block) {
+    return block instanceof Rows(List<DiffRow> rows)
+        ? rows.stream().mapToInt(row -> 1 + row.characterCount() / CHARACTERS_PER_ROW).sum()
+        : 1;
   }
 
   private static FileTree buildTree(

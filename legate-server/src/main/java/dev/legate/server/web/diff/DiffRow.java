@@ -38,6 +38,12 @@ public record DiffRow(@Nullable DiffCell oldCell, @Nullable DiffCell newCell) {
     return newCell == null ? 0 : newCell.line().newNumber();
   }
 
+  int characterCount() {
+    return Math.max(
+        oldCell == null ? 0 : oldCell.line().text().length(),
+        newCell == null ? 0 : newCell.line().text().length());
+  }
+
   public boolean isChanged() {
     return oldCell == null || oldCell.line().kind() != Kind.CONTEXT;
   }

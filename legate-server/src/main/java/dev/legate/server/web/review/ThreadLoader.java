@@ -27,6 +27,8 @@ import org.eclipse.jgit.lib.ObjectReader;
 /** Joins a review's threads with the user's drafts, and locates them in a revision. */
 public final class ThreadLoader {
   private static final int CONTEXT_ROW_COUNT = 2;
+  private static final int MAX_ROW_COUNT = 1000;
+  private static final int MAX_CHARACTER_COUNT = 50_000;
 
   private final CommentAnchors anchors;
   private final RevisionRanges ranges;
@@ -119,11 +121,23 @@ public final class ThreadLoader {
       TextDiff text = diffs.readText(reader, file.get());
       IntUnaryOperator toRow =
           anchor.getSide() == CommentAnchor.Side.OLD ? text::findOldRow : text::findNewRow;
-      return text.readRows(
+      return readRowsWithinLimits(
+          text,
           toRow.applyAsInt(anchor.getStartLine()) - CONTEXT_ROW_COUNT,
           toRow.applyAsInt(anchor.getLine()) + 1);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns nothing for a huge range, because a conversation holds the rows of all its threads. */
+  private static List<DiffLine> readRowsWithinLimits(TextDiff text, int startRow, int endRow) {
+    if (endRow - startRow > MAX_ROW_COUNT) {
+      return List.of();
+    }
+    List<DiffLine> rows = text.readRows(startRow, endRow);
+    return rows.stream().mapToInt(row -> row.text().length()).sum() > MAX_CHARACTER_COUNT
+        ? List.of()
+        : rows;
   }
 }

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.local.Polling;
 import dev.legate.testing.benchmark.Latencies.Operation;
 import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.net.URI;
@@ -53,6 +55,11 @@ final class ReviewSite {
   /** Creates the reviews, and returns the operations to measure by name. */
   Map<String, Operation> createOperations() throws IOException {
     pushFiles("main", LARGE_FILE_COUNT);
+    // Gitea handles a push asynchronously, and has no review API until it has.
+    checkState(
+        Polling.waitUntil(ClusterClient.TIMEOUT, () -> api.isAvailable(pullsApiPath)),
+        "%s did not become available",
+        pullsApiPath);
     int[] numbers = new int[USUAL_REVIEW_COUNT];
     for (int index = 0; index < numbers.length; index++) {
       numbers[index] = createReview("usual" + index, USUAL_FILE_COUNT);
