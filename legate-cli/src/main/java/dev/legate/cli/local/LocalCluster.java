@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -111,14 +113,16 @@ public final class LocalCluster {
             .toList();
     nodes.forEach(node -> startNode(node.name()));
 
-    awaitStartup(network, () -> NetworkProcess.requestReload(layout.controlPort()));
+    Map<ManagedProcess, BooleanSupplier> probes = new LinkedHashMap<>();
+    probes.put(network, () -> NetworkProcess.requestReload(layout.controlPort()));
     String adminToken = getDescriptor().adminToken();
     for (Node node : nodes) {
       RestClient client =
           new RestClient(ClusterLayout.toUrl(node.httpPort()), adminToken)
               .withTimeout(Duration.ofSeconds(5));
-      awaitStartup(getNodeProcess(node.name()), () -> isTakingWrites(client));
+      probes.put(getNodeProcess(node.name()), () -> isTakingWrites(client));
     }
+    awaitStartup(probes);
   }
 
   /** Shuts down every process and keeps the data. */
@@ -248,15 +252,29 @@ public final class LocalCluster {
     }
   }
 
-  private static void awaitStartup(ManagedProcess process, BooleanSupplier isReady) {
-    boolean isDecided =
-        Polling.waitUntil(STARTUP_TIMEOUT, () -> isReady.getAsBoolean() || !process.isRunning());
-    if (!isDecided || !process.isRunning()) {
-      String problem =
-          isDecided ? "exited" : "is not ready after %d s".formatted(STARTUP_TIMEOUT.toSeconds());
-      throw new CommandException(
-          "%s %s. The end of %s:%n%s"
-              .formatted(process.getName(), problem, process.getLogFile(), process.readLogTail()));
+  /** Removes each process from {@code probes} as it becomes ready, until none is left. */
+  private static void awaitStartup(Map<ManagedProcess, BooleanSupplier> probes) {
+    Polling.waitUntil(
+        STARTUP_TIMEOUT,
+        () -> {
+          probes.values().removeIf(BooleanSupplier::getAsBoolean);
+          for (ManagedProcess process : probes.keySet()) {
+            if (!process.isRunning()) {
+              throw createStartupFailure(process, "exited");
+            }
+          }
+          return probes.isEmpty();
+        });
+    if (!probes.isEmpty()) {
+      throw createStartupFailure(
+          probes.keySet().iterator().next(),
+          "is not ready after %d s".formatted(STARTUP_TIMEOUT.toSeconds()));
     }
+  }
+
+  private static CommandException createStartupFailure(ManagedProcess process, String problem) {
+    return new CommandException(
+        "%s %s. The end of %s:%n%s"
+            .formatted(process.getName(), problem, process.getLogFile(), process.readLogTail()));
   }
 }

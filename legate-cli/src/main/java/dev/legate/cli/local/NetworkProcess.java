@@ -69,7 +69,7 @@ public final class NetworkProcess {
 
   private static void exitWithOwner(LocalCluster cluster, long ownerPid) {
     ProcessHandle.of(ownerPid).ifPresent(owner -> owner.onExit().join());
-    cluster.listNodeProcesses().forEach(ManagedProcess::kill);
+    ManagedProcess.forEachConcurrently(cluster.listNodeProcesses(), ManagedProcess::kill);
     System.exit(0);
   }
 }

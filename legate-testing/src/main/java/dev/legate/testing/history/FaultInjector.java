@@ -1,6 +1,7 @@
 package dev.legate.testing.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cli.CommandException;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
@@ -168,10 +169,9 @@ final class FaultInjector {
 
   private void awaitRecovery() {
     if (!Polling.waitUntil(ClusterClient.TIMEOUT, this::hasRecovered)) {
-      List<String> names =
-          site.nodes().stream().filter(node -> !node.isReady()).map(TestNode::name).toList();
       throw new AssertionError(
-          "%s did not become ready in %s".formatted(names, ClusterClient.TIMEOUT));
+          "%s did not recover in %s: %s"
+              .formatted(site.name(), ClusterClient.TIMEOUT, listProblems()));
     }
   }
 
@@ -184,7 +184,19 @@ final class FaultInjector {
         cluster.startNode(node);
       }
     }
-    return site.nodes().stream().allMatch(TestNode::isReady);
+    return site.nodes().stream().allMatch(TestNode::isReady) && listProblems().isEmpty();
+  }
+
+  /** Readiness alone is not enough: a node is ready while it proxies for a stuck replica. */
+  private List<String> listProblems() {
+    try {
+      return site.api(cluster.admin()).get("/api/legate/v1/nodes").findValues("problems").stream()
+          .filter(problems -> !problems.isEmpty())
+          .map(String::valueOf)
+          .toList();
+    } catch (CommandException e) {
+      return List.of(e.toString());
+    }
   }
 
   private <T> List<T> shuffle(List<T> elements) {
