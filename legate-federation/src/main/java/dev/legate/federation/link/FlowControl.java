@@ -17,9 +17,15 @@ public final class FlowControl {
   /** The time that a request may spend at the receiver without stalling the sender. */
   private static final Duration PROCESSING_ALLOWANCE = Duration.ofMillis(150);
 
-  private static final Duration MAX_LIVE_QUEUEING_DELAY = Duration.ofMillis(500);
+  /** Used instead while the link has no queue; covers retransmissions after packet loss. */
+  private static final Duration RETRANSMISSION_ALLOWANCE = Duration.ofSeconds(1);
 
-  private static final int MAX_BACKLOG_QUEUEING_SECONDS = 2;
+  /** Heartbeats that are this much slower than their minimum show a queue in the link. */
+  private static final Duration MAX_LINK_QUEUEING_DELAY = Duration.ofMillis(100);
+
+  /** No window holds more than the link delivers in this time, so that no request times out. */
+  private static final Duration MAX_TIME_IN_FLIGHT = Duration.ofSeconds(2);
+
   private static final long MAX_WINDOW_BYTES = 32 << 20;
 
   private final boolean throttleBacklog;
@@ -31,7 +37,7 @@ public final class FlowControl {
   private final SendWindow live;
   private final RateMeter backlogRate = new RateMeter(Duration.ofSeconds(1));
   private long liveWindowBytes;
-  private volatile Duration baseRoundTripTime = Duration.ZERO;
+  private volatile boolean linkQueueing;
   private volatile long creditBytesPerSecond;
 
   FlowControl(FederationConfig config) {
@@ -53,9 +59,9 @@ public final class FlowControl {
 
   public Permit acquireLive(Flow flow, long byteCount) {
     Permit permit = live.acquire(flow, byteCount);
-    Deadline expectedReply = Deadline.after(baseRoundTripTime.plus(MAX_LIVE_QUEUEING_DELAY));
+    Deadline expectedReply = Deadline.after(MAX_TIME_IN_FLIGHT);
     return () -> {
-      resizeLiveWindow(expectedReply.isExpired() ? -byteCount : byteCount);
+      resizeLiveWindow(linkQueueing || expectedReply.isExpired() ? -byteCount : byteCount);
       permit.close();
     };
   }
@@ -73,14 +79,13 @@ public final class FlowControl {
     return (long) backlogRate.getPerSecond();
   }
 
-  void applyCredit(long bytesPerSecond, Duration baseRoundTripTime) {
-    this.baseRoundTripTime = baseRoundTripTime;
+  void applyCredit(long bytesPerSecond, Duration roundTripTime, Duration baseRoundTripTime) {
+    linkQueueing = roundTripTime.minus(baseRoundTripTime).compareTo(MAX_LINK_QUEUEING_DELAY) > 0;
     this.creditBytesPerSecond = bytesPerSecond;
     if (throttleBacklog) {
-      long creditedBytes =
-          bytesPerSecond * baseRoundTripTime.plus(PROCESSING_ALLOWANCE).toMillis() / 1000;
-      // In a link far slower than the credit, requests would otherwise queue until they time out.
-      long deliverableBytes = getBacklogBytesPerSecond() * MAX_BACKLOG_QUEUEING_SECONDS;
+      Duration allowance = linkQueueing ? PROCESSING_ALLOWANCE : RETRANSMISSION_ALLOWANCE;
+      long creditedBytes = bytesPerSecond * baseRoundTripTime.plus(allowance).toMillis() / 1000;
+      long deliverableBytes = getBacklogBytesPerSecond() * MAX_TIME_IN_FLIGHT.toSeconds();
       backlog.setLimits(
           bytesPerSecond,
           Math.clamp(Math.min(creditedBytes, deliverableBytes), minWindowBytes, MAX_WINDOW_BYTES));

@@ -195,16 +195,19 @@ public final class PeerLink {
   private synchronized void recordContact(Contact contact) {
     lastContactTime = site.clock().instant();
     roundTripTimes.add(contact.roundTripTime());
-    streamContacts()
-        .mapToLong(last -> last.reply().getCreditBytesPerSecond())
-        .average()
-        .ifPresent(
-            credit -> flowControl.applyCredit((long) credit, Collections.min(roundTripTimes)));
+    double credit =
+        streamContacts()
+            .mapToLong(last -> last.reply().getCreditBytesPerSecond())
+            .average()
+            .orElse((double) contact.reply().getCreditBytesPerSecond());
+    flowControl.applyCredit(
+        (long) credit,
+        findRoundTripTime().orElse(contact.roundTripTime()),
+        Collections.min(roundTripTimes));
   }
 
   private synchronized void updateState() {
-    Optional<Duration> roundTripTime =
-        streamContacts().map(Contact::roundTripTime).min(Comparator.naturalOrder());
+    Optional<Duration> roundTripTime = findRoundTripTime();
     boolean connected = roundTripTime.isPresent() && !closed;
     Instant since = state.since();
     if (connected != state.connected()) {
@@ -216,6 +219,11 @@ public final class PeerLink {
     if (connected) {
       firstContact.countDown();
     }
+  }
+
+  /** The fastest node's, because a slow node says nothing about the link. */
+  private Optional<Duration> findRoundTripTime() {
+    return streamContacts().map(Contact::roundTripTime).min(Comparator.naturalOrder());
   }
 
   private Stream<Contact> streamContacts() {

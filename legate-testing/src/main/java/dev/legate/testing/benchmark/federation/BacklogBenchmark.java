@@ -73,9 +73,7 @@ public final class BacklogBenchmark extends FederationBenchmark {
     TestUser user = cluster.createUser("developer");
     List<TestProject> projects = createProjects(cluster, user);
     TestProject idleProject = cluster.createProject(user);
-    TrackedBranch urgent =
-        new TrackedBranch(user, projects.getFirst(), cluster.primary().name() + "/urgent");
-    branches.add(urgent);
+    UrgentWrites urgent = new UrgentWrites(cluster, user, projects.getFirst());
     cluster.setBandwidth(
         linkMegabits == 0 ? NetworkConditions.UNLIMITED_BANDWIDTH : linkMegabits * 1_000_000);
 
@@ -95,18 +93,22 @@ public final class BacklogBenchmark extends FederationBenchmark {
     waitUntil(
         "reconnection", () -> readPeer(cluster, cluster.replica()).path("connected").asBoolean());
     CompletableFuture<Duration> drain = startTimed(() -> awaitDrain(cluster));
-    CompletableFuture<Duration> forward = startTimed(() -> urgent.push(cluster.replica().node(0)));
+    Map<String, CompletableFuture<Duration>> waits = new LinkedHashMap<>();
+    urgent.listWritesByName().forEach((name, write) -> waits.put(name, startTimed(write)));
     lag = probeLag(cluster, user, idleProject, drain);
     runLoad("draining", drain);
     report("draining, lag without backlog", lag.join());
-    report("forward in the busiest project ms", forward.join().toMillis());
+
     report("backlog records", backlog.path("pendingRecords").asLong());
     report("backlog MB", backlog.path("pendingBytes").asDouble() / 1e6);
     report("drain s", drain.join().toMillis() / 1e3);
     report("drain Mbit/s", backlog.path("pendingBytes").asDouble() * 8e3 / drain.join().toNanos());
+    waits.forEach(
+        (name, wait) -> report("busiest project, " + name + " s", wait.join().toMillis() / 1e3));
 
     cluster.awaitConvergence();
     TrackedBranch.verifyAll(cluster, branches);
+    urgent.verifyResults();
     for (TestSite site : cluster.sites()) {
       datasets.values().forEach(dataset -> dataset.verifyRefs(remote -> moveRemote(remote, site)));
     }

@@ -3,9 +3,9 @@ package dev.legate.testing.benchmark.federation;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
@@ -35,8 +35,8 @@ public final class TrackedBranch {
   /** Short, because benchmarks time the wait. */
   private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(5);
 
-  /** A forwarded push waits for its project's backlog. */
-  private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(15);
+  /** A write may wait for its project's backlog. */
+  static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(15);
 
   private final TestUser user;
   private final TestProject project;
@@ -89,7 +89,7 @@ public final class TrackedBranch {
       PushReport report =
           endpoint
               .smartHttp(user, project)
-              .withTimeout(PUSH_TIMEOUT)
+              .withTimeout(BACKLOG_TIMEOUT)
               .push(new RefCommand(ref, oldId, commit.id()), pack.build(), pushOptions);
       if (report.isAcknowledged()) {
         head = commit;
@@ -114,11 +114,16 @@ public final class TrackedBranch {
   synchronized void awaitVisible(Endpoint endpoint) {
     SmartHttpClient client = endpoint.smartHttp(user, project);
     ObjectId expectedId = ObjectId.fromString(acknowledgedIds.getLast());
-    Deadline deadline = Deadline.after(ClusterClient.TIMEOUT);
+    Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       while (!expectedId.equals(client.listRefs(ref).get(ref))) {
-        checkState(!deadline.isExpired(), "%s did not reach %s", ref, endpoint.name());
-        Uninterruptibles.sleepUninterruptibly(VISIBILITY_POLL_INTERVAL);
+        checkState(
+            stopwatch.elapsed().compareTo(BACKLOG_TIMEOUT) < 0,
+            "%s did not reach %s",
+            ref,
+            endpoint.name());
+        Uninterruptibles.sleepUninterruptibly(
+            VISIBILITY_POLL_INTERVAL.plus(stopwatch.elapsed().dividedBy(100)));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
