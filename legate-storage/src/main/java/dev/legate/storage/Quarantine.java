@@ -5,7 +5,6 @@ import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
-import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,6 @@ public final class Quarantine implements AutoCloseable {
   /** Reads the pushed objects and the project's store. */
   public ObjectReader newReader() {
     return source.newReader(pack);
-  }
-
-  /** Returns whether the pushed pack holds the object. */
-  public boolean contains(AnyObjectId id) {
-    return pack.findOffset(id) >= 0;
   }
 
   /**

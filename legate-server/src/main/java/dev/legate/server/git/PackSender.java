@@ -95,8 +95,9 @@ final class PackSender extends UploadPack implements PreUploadHook {
 
   private static PackConfig createPackConfig() {
     PackConfig config = new PackConfig();
-    // By default JGit starts a thread for each processor to search for deltas.
-    config.setThreads(1);
+    // Stored deltas are still reused. Searching for new ones took most of a shallow clone's time
+    // (journal/read-path.md).
+    config.setDeltaCompress(false);
     return config;
   }
 }

@@ -3,7 +3,6 @@ package dev.legate.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -55,9 +54,6 @@ final class NodeProxy {
   /** Silence after which the next holder is tried. Nothing has been executed by then. */
   private static final Duration INVITATION_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration SEARCH_INTERVAL = Duration.ofMillis(50);
-
   private final SiteCluster cluster;
   private final Duration idleTimeout;
 
@@ -70,22 +66,8 @@ final class NodeProxy {
    * Has another node serve {@code request} and returns true, unless this node holds the project.
    */
   boolean forwardUnlessLocal(RequestContext request, boolean isWrite) throws IOException {
-    long projectId = request.access().projectId();
-    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
-    while (!cluster.isLocal(projectId)) {
-      for (String node : cluster.locate(projectId).nodes()) {
-        if (!node.equals(cluster.nodeName()) && tryForward(node, request, isWrite)) {
-          return true;
-        }
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new RefusedException(
-            Code.UNAVAILABLE,
-            "no node that holds %s is available".formatted(request.access().fullName()));
-      }
-      Uninterruptibles.sleepUninterruptibly(SEARCH_INTERVAL);
-    }
-    return false;
+    return ProjectHolders.forwardUnlessLocal(
+        cluster, request.access(), node -> tryForward(node, request, isWrite));
   }
 
   /** Returns false, with the request unread and unexecuted, if {@code node} does not take it. */

@@ -1,7 +1,5 @@
 package dev.legate.server.ssh;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -16,6 +14,7 @@ import dev.legate.server.auth.proto.Credential;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
+import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
 import java.io.IOException;
@@ -36,9 +35,6 @@ final class GitSessions {
 
   /** Silence after which the next node is tried. The client has sent nothing by then. */
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration SEARCH_INTERVAL = Duration.ofMillis(50);
 
   private final SiteCluster cluster;
   private final CatalogModule catalog;
@@ -71,20 +67,10 @@ final class GitSessions {
 
   void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
     ProjectAccess access = authorize(session);
-    Stopwatch search = Stopwatch.createStarted();
-    while (!cluster.isLocal(access.projectId())) {
-      for (String node : cluster.locate(access.projectId()).nodes()) {
-        if (!node.equals(cluster.nodeName()) && tryRelay(node, session, input, output)) {
-          return;
-        }
-      }
-      if (search.elapsed().compareTo(SEARCH_TIMEOUT) > 0) {
-        throw new RefusedException(
-            Code.UNAVAILABLE, "no node that holds %s is available".formatted(access.fullName()));
-      }
-      Uninterruptibles.sleepUninterruptibly(SEARCH_INTERVAL);
+    if (!ProjectHolders.forwardUnlessLocal(
+        cluster, access, node -> tryRelay(node, session, input, output))) {
+      serveLocally(access, session, input, output);
     }
-    serveLocally(access, session, input, output);
   }
 
   private ProjectAccess authorize(GitSession session) {

@@ -19,14 +19,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
 import org.apache.sshd.common.SshConstants;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
+import org.apache.sshd.common.kex.BuiltinDHFactories;
 import org.apache.sshd.common.mac.BuiltinMacs;
 import org.apache.sshd.common.session.Session;
 import org.apache.sshd.common.session.SessionListener;
 import org.apache.sshd.core.CoreModuleProperties;
+import org.apache.sshd.server.ServerBuilder;
 import org.apache.sshd.server.SshServer;
 import org.apache.sshd.server.auth.pubkey.UserAuthPublicKeyFactory;
 import org.apache.sshd.server.channel.ChannelSession;
@@ -118,6 +121,17 @@ final class SshListener implements Closeable {
             BuiltinMacs.hmacsha512etm,
             BuiltinMacs.hmacsha256,
             BuiltinMacs.hmacsha512));
+    // OpenSSH 9.0 to 9.8 prefer sntrup761, which doubles the time of a push (journal/read-path.md).
+    server.setKeyExchangeFactories(
+        Stream.of(
+                BuiltinDHFactories.mlkem768x25519,
+                BuiltinDHFactories.curve25519,
+                BuiltinDHFactories.curve25519_libssh,
+                BuiltinDHFactories.ecdhp256,
+                BuiltinDHFactories.ecdhp384,
+                BuiltinDHFactories.dhg16_512)
+            .map(ServerBuilder.DH2KEX)
+            .toList());
     // Packs are already compressed.
     server.setCompressionFactories(List.of(BuiltinCompressions.none));
     CoreModuleProperties.SERVER_IDENTIFICATION.set(server, "Legate");
