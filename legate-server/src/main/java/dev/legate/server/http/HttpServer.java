@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import org.eclipse.jetty.server.SslConnectionFactory;
+import io.javalin.http.servlet.DefaultTasks;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
 import io.javalin.Javalin;
@@ -24,6 +26,10 @@ public final class HttpServer implements AutoCloseable {
   /** The limit for bodies that are read whole: JSON and forms. Packs and LFS files are streamed. */
   private static final long MAX_BUFFERED_BODY_BYTES = 16 << 20;
 
+  /** The selectors accept connections themselves, which saves a hand-off between threads. */
+  private static final int ACCEPTOR_COUNT = 0;
+
+  private static final int SELECTOR_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final List<HandlerType> METHODS =
@@ -86,11 +92,15 @@ public final class HttpServer implements AutoCloseable {
     javalin.stop();
   }
 
+  @SuppressWarnings("unchecked") // Javalin declares generic varargs.
   private void configureServer(JavalinConfig javalinConfig) {
     javalinConfig.startup.showJavalinBanner = false;
     javalinConfig.startup.showOldJavalinVersionWarning = false;
     javalinConfig.startup.startupWatcherEnabled = false;
     javalinConfig.concurrency.useVirtualThreads = true;
+    // Dispatcher replaces Javalin's filters and error pages, and sessions live in the catalog.
+    javalinConfig.requestLifeCycle(DefaultTasks.INSTANCE.getHTTP());
+    javalinConfig.jetty.modifyServletContextHandler(context -> context.setSessionHandler(null));
     javalinConfig.http.maxRequestSize = MAX_BUFFERED_BODY_BYTES;
     javalinConfig.jetty.modifyServer(
         server -> server.setStopTimeout(config.stopTimeout().toMillis()));
@@ -149,7 +159,7 @@ public final class HttpServer implements AutoCloseable {
   private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
     if (sslContext == null) {
       return bind(
-          new ServerConnector(server, new HttpConnectionFactory(http)),
+          new ServerConnector(server, ACCEPTOR_COUNT, SELECTOR_COUNT, new HttpConnectionFactory(http)),
           config.host(),
           config.port());
     }
@@ -159,7 +169,7 @@ public final class HttpServer implements AutoCloseable {
     // Health checks address a node directly, under a name that the site's certificate lacks.
     https.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     return bind(
-        new ServerConnector(server, ssl, new HttpConnectionFactory(https)),
+        new ServerConnector(server, ACCEPTOR_COUNT, SELECTOR_COUNT, new SslConnectionFactory(ssl, "http/1.1"), new HttpConnectionFactory(https)),
         config.host(),
         config.port());
   }
@@ -167,7 +177,7 @@ public final class HttpServer implements AutoCloseable {
   /** Receives the requests that other nodes have passed to this one. */
   private ServerConnector createLoopbackConnector(Server server, HttpConfiguration http) {
     return bind(
-        new ServerConnector(server, 0, 1, new HttpConnectionFactory(http)),
+        new ServerConnector(server, ACCEPTOR_COUNT, 1, new HttpConnectionFactory(http)),
         ProxyReceiver.LOOPBACK_HOST,
         0);
   }

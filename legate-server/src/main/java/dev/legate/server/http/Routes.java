@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import java.util.Comparator;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.util.ArrayList;
@@ -70,7 +71,9 @@ public final class Routes {
 
   /** Returns the routes of all views, in the order in which they are matched. */
   public List<Route> listRoutes() {
-    return routes.stream().sorted(Route.MOST_SPECIFIC_FIRST).toList();
+    // Javalin tries each route in turn, and most requests are Git's.
+    Comparator<Route> gitFirst = Comparator.comparing(route -> !route.path().contains(".git/"));
+    return routes.stream().sorted(gitFirst.thenComparing(Route.MOST_SPECIFIC_FIRST)).toList();
   }
 
   private void add(HandlerType method, String path, AccessRule rule, RouteHandler handler) {
