@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.core.ref.RefNames;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -44,6 +45,10 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
     } catch (IOException e) {
       throw createProtocolError("malformed push: " + e.getMessage());
     }
+  }
+
+  boolean mayUploadReview() {
+    return !options.isEmpty() || commands.stream().map(RefCommand::name).anyMatch(RefNames::isUpload);
   }
 
   boolean isAtomic() {

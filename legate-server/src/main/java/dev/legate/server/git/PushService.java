@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.io.ByteArrayInputStream;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -93,9 +94,9 @@ public final class PushService {
       return;
     }
     PushReport report = new PushReport(request);
-    try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login());
-        ProjectHandle project = cluster.read(access.projectId())) {
-      new Receiver(access, requestId, baseUrl, request, project, report).receive(transfer, input);
+    try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login())) {
+      readOptimistically(access.projectId(), request, input,
+          project -> new Receiver(access, requestId, baseUrl, request, project, report).receive(transfer, input));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       if (!request.listTips().isEmpty()) {
@@ -105,6 +106,25 @@ public final class PushService {
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
     report.writeTo(output);
+  }
+
+  /**
+   * Runs {@code attempt} without a round trip to the shard's leader if it can be repeated. The state
+   * machine checks the refs anyway, so a lagging node can at worst find an object missing.
+   */
+  private void readOptimistically(long projectId, PushRequest request, InputStream pack, Attempt attempt) throws IOException {
+    if (pack instanceof ByteArrayInputStream && !request.mayUploadReview()) {
+      pack.mark(0);
+      try (ProjectHandle project = cluster.readStale(projectId)) {
+        attempt.run(project);
+        return;
+      } catch (RefusedException e) {
+        pack.reset();
+      }
+    }
+    try (ProjectHandle project = cluster.read(projectId)) {
+      attempt.run(project);
+    }
   }
 
   private static void discardRest(InputStream input) throws IOException {
@@ -124,6 +144,11 @@ public final class PushService {
             Duration.ofSeconds(1),
             Duration.ofSeconds(10))
         .register(meters);
+  }
+
+  /** Throws {@link RefusedException} only before it has submitted anything. */
+  private interface Attempt {
+    void run(ProjectHandle project) throws IOException;
   }
 
   /** Checks and submits one push, and enters each outcome in its report. */

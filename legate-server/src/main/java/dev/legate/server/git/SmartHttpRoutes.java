@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.io.ByteArrayInputStream;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -19,6 +20,9 @@ import org.eclipse.jgit.transport.PacketLineOut;
 final class SmartHttpRoutes {
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final String RECEIVE_PACK = "git-receive-pack";
+
+  /** A push that is in memory can be checked again, which allows {@link PushService} a faster read. */
+  private static final int MAX_REPLAYABLE_BYTES = 64 << 10;
 
   private final PushService pushes;
   private final FetchService fetches;
@@ -95,7 +99,8 @@ final class SmartHttpRoutes {
     InputStream body = request.http().bodyInputStream();
     String encoding = request.http().header("Content-Encoding");
     if (encoding == null) {
-      return body;
+      long length = request.http().req().getContentLengthLong();
+      return length >= 0 && length <= MAX_REPLAYABLE_BYTES ? new ByteArrayInputStream(body.readNBytes((int) length)) : body;
     }
     if (!encoding.equals("gzip") && !encoding.equals("x-gzip")) {
       throw new HttpError(415, "unsupported_media_type", "Content-Encoding must be gzip or absent");
