@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Database implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
+  private static final int READ_CACHE_SLOT_COUNT = 1 << 14;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -62,6 +63,7 @@ public final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final WriteOptions writeOptions;
   private final View latest;
+  private final ReadCache readCache;
 
   /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
   private final StampedLock openLock = new StampedLock();
@@ -116,7 +118,8 @@ public final class Database implements AutoCloseable {
     }
     families.forEach(resources::push);
     writeOptions = track(new WriteOptions());
-    latest = new View(track(new ReadOptions()));
+    latest = new View(track(new ReadOptions()), ReadCache.LATEST);
+ readCache = new ReadCache(READ_CACHE_SLOT_COUNT, () -> call(rocks::getLatestSequenceNumber));
     if (Files.exists(corruptionMarker)) {
       close();
       throw new CorruptDataException(
@@ -248,13 +251,17 @@ public final class Database implements AutoCloseable {
   /** Reads keyspaces. */
   public sealed class View {
     final ReadOptions options;
+private final long sequence;
 
-    private View(ReadOptions options) {
+private View(ReadOptions options, long sequence) {
+this.sequence = sequence;
       this.options = options;
     }
 
     public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
-      return call(() -> rocks.get(getFamily(keyspace), requireOpen(), keyspace.encodeKey(key)));
+      ReadOptions openOptions = requireOpen();
+      byte[] encodedKey = keyspace.encodeKey(key);
+      return readCache.get(keyspace.family(), encodedKey, sequence, () -> call(() -> rocks.get(getFamily(keyspace), openOptions, encodedKey)));
     }
 
     public KeyValueReader newReader(Keyspace keyspace) {
@@ -319,7 +326,7 @@ public final class Database implements AutoCloseable {
     private final Snapshot snapshot;
 
     private SnapshotView(Snapshot snapshot) {
-      super(new ReadOptions().setSnapshot(snapshot));
+      super(new ReadOptions().setSnapshot(snapshot), snapshot.getSequenceNumber());
       this.snapshot = snapshot;
     }
 
@@ -336,6 +343,8 @@ public final class Database implements AutoCloseable {
   /** Mutations that take effect atomically. */
   public final class Batch implements AutoCloseable {
     private final WriteBatch batch = new WriteBatch();
+private final List<ReadCache.Row> rows = new ArrayList<>();
+private boolean deletesRange;
 
     private Batch() {}
 
@@ -343,17 +352,22 @@ public final class Database implements AutoCloseable {
       return new KeyValueWriter() {
         @Override
         public void put(byte[] key, byte[] value) {
-          run(() -> batch.put(getFamily(keyspace), keyspace.encodeKey(key), value));
+          byte[] encodedKey = keyspace.encodeKey(key);
+run(() -> batch.put(getFamily(keyspace), encodedKey, value));
+rows.add(new ReadCache.Row(keyspace.family(), encodedKey, value));
         }
 
         @Override
         public void delete(byte[] key) {
-          run(() -> batch.delete(getFamily(keyspace), keyspace.encodeKey(key)));
+          byte[] encodedKey = keyspace.encodeKey(key);
+run(() -> batch.delete(getFamily(keyspace), encodedKey));
+rows.add(new ReadCache.Row(keyspace.family(), encodedKey, null));
         }
       };
     }
 
     public void deleteAll(Keyspace keyspace) {
+deletesRange = true;
       run(() ->
           batch.deleteRange(getFamily(keyspace), keyspace.encodeStart(), keyspace.encodeEnd()));
     }
@@ -364,7 +378,10 @@ public final class Database implements AutoCloseable {
 
     /** Writes the mutations and empties the batch. */
     public void write() {
-      run(() -> rocks.write(writeOptions, batch));
+      Runnable write = () -> run(() -> rocks.write(writeOptions, batch));
+if (deletesRange) { readCache.writeAndClear(write); } else { readCache.writeThrough(rows, write); }
+deletesRange = false;
+rows.clear();
       batch.clear();
     }
 
