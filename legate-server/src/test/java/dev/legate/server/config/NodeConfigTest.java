@@ -1,5 +1,7 @@
 package dev.legate.server.config;
 
+import com.google.common.base.Splitter;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +74,19 @@ class NodeConfigTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("node.yaml")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void theManualHasEveryKeyAndAValidExample() throws IOException {
+    String manual = Files.readString(Path.of("../docs/configuration.md"));
+
+    assertThat(manual).contains(streamKeys(NodeConfig.class).map(key -> "`" + key + "`").toList());
+    assertThat(load(Splitter.onPattern("```(yaml)?").splitToList(manual).get(1)).nodes()).hasSize(3);
+  }
+
+  private static Stream<String> streamKeys(Class<?> type) {
+    return Stream.of(type.getRecordComponents()).flatMap(component -> component.getType().isRecord()
+        ? streamKeys(component.getType()).map(key -> component.getName() + "." + key) : Stream.of(component.getName()));
   }
 
   private NodeConfig load(String content) throws IOException {

@@ -10,8 +10,7 @@ class RoutesTest {
   void matchesLiteralsBeforeParametersBeforeWildcards() {
     List<String> expectedOrder =
         List.of(
-            "/api/v3/user",
-            "/{owner}/{repo}.git/info/refs",
+            "/api/v3/user", "/{owner}/{repo}/{commit}.diff",
             "/{owner}/{repo}/<branch>/protection",
             "/{owner}/{repo}/<branch>",
             "/<rest>");
