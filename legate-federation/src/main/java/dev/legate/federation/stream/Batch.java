@@ -46,6 +46,10 @@ record Batch(VersionVector after, List<LoggedRecord> records) {
     return end;
   }
 
+  boolean isSmall() {
+    return records.size() < MAX_RECORD_COUNT / 2 && countBytes() < MAX_BYTES / 2;
+  }
+
   long countBytes() {
     return records.stream().mapToLong(LoggedRecord::transferBytes).sum();
   }

@@ -1,5 +1,7 @@
 package dev.legate.federation.stream;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.cluster.ProjectHandle;
@@ -43,6 +45,7 @@ import org.slf4j.LoggerFactory;
 final class ProjectStream implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ProjectStream.class);
   private static final int MAX_DELIVERIES_IN_FLIGHT = 32;
+  private static final Duration LINGER_TIME = Duration.ofMillis(25);
 
   /** An older record is backlog, and needs the receiver's credit. */
   private static final long MAX_LIVE_AGE_MILLIS = 5_000;
@@ -59,6 +62,7 @@ final class ProjectStream implements AutoCloseable {
   private final StreamKey key;
   private final Flow flow = new Flow();
   private final Semaphore events = new Semaphore(0);
+  private final Semaphore urgentEvents = new Semaphore(0);
   private final AtomicLong urgentPosition = new AtomicLong();
   private volatile @Nullable Repair repair;
   private @Nullable SnapshotTransfer snapshot;
@@ -79,6 +83,7 @@ final class ProjectStream implements AutoCloseable {
   void expedite(long position) {
     urgentPosition.accumulateAndGet(position, Math::max);
     flowControl.setUrgent(flow, true);
+ urgentEvents.release();
   }
 
   /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */
@@ -117,6 +122,9 @@ final class ProjectStream implements AutoCloseable {
         filesSent = CompletableFuture.allOf(filesSent, sendFiles(route, batch, live));
         deliveries.add(startDelivery(route, batch, live, filesSent, acknowledged));
         sent = batch.computeEnd();
+        if (live && batch.isSmall()) {
+          linger();
+        }
       } else if (deliveries.isEmpty()) {
         return;
       } else {
@@ -326,6 +334,13 @@ final class ProjectStream implements AutoCloseable {
 
   private long getAgeMillis(LoggedRecord logged) {
     return site.clock().millis() - logged.record().getTimeMillis();
+  }
+
+  /** Lets the next records of a busy project share one delivery, unless a user waits for them. */
+  private void linger() {
+    if (Uninterruptibles.tryAcquireUninterruptibly(urgentEvents, LINGER_TIME)) {
+      urgentEvents.drainPermits();
+    }
   }
 
   private void awaitEvent() {
