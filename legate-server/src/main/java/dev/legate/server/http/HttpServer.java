@@ -98,9 +98,8 @@ public final class HttpServer implements AutoCloseable {
     javalinConfig.startup.showOldJavalinVersionWarning = false;
     javalinConfig.startup.startupWatcherEnabled = false;
     javalinConfig.concurrency.useVirtualThreads = true;
-    // Dispatcher replaces Javalin's filters and error pages, and sessions live in the catalog.
+    // Dispatcher replaces Javalin's filters and error pages.
     javalinConfig.requestLifeCycle(DefaultTasks.INSTANCE.getHTTP());
-    javalinConfig.jetty.modifyServletContextHandler(context -> context.setSessionHandler(null));
     javalinConfig.http.maxRequestSize = MAX_BUFFERED_BODY_BYTES;
     javalinConfig.jetty.modifyServer(
         server -> server.setStopTimeout(config.stopTimeout().toMillis()));
