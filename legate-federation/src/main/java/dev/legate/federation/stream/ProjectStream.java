@@ -1,9 +1,8 @@
 package dev.legate.federation.stream;
 
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -25,6 +24,7 @@ import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -83,7 +83,7 @@ final class ProjectStream implements AutoCloseable {
   void expedite(long position) {
     urgentPosition.accumulateAndGet(position, Math::max);
     flowControl.setUrgent(flow, true);
- urgentEvents.release();
+    urgentEvents.release();
   }
 
   /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */

@@ -1,11 +1,11 @@
 package dev.legate.server.git;
 
-import dev.legate.core.ref.RefNames;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.io.CountingInputStream;
+import dev.legate.core.ref.RefNames;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,7 +48,8 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
   }
 
   boolean mayUploadReview() {
-    return !options.isEmpty() || commands.stream().map(RefCommand::name).anyMatch(RefNames::isUpload);
+    return !options.isEmpty()
+        || commands.stream().map(RefCommand::name).anyMatch(RefNames::isUpload);
   }
 
   boolean isAtomic() {

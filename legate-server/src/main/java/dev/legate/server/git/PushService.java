@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.io.ByteArrayInputStream;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -17,6 +16,7 @@ import dev.legate.server.review.ReviewUploads;
 import dev.legate.storage.Quarantine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -95,8 +95,13 @@ public final class PushService {
     }
     PushReport report = new PushReport(request);
     try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login())) {
-      readOptimistically(access.projectId(), request, input,
-          project -> new Receiver(access, requestId, baseUrl, request, project, report).receive(transfer, input));
+      readOptimistically(
+          access.projectId(),
+          request,
+          input,
+          project ->
+              new Receiver(access, requestId, baseUrl, request, project, report)
+                  .receive(transfer, input));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       if (!request.listTips().isEmpty()) {
@@ -109,10 +114,11 @@ public final class PushService {
   }
 
   /**
-   * Runs {@code attempt} without a round trip to the shard's leader if it can be repeated. The state
-   * machine checks the refs anyway, so a lagging node can at worst find an object missing.
+   * Runs {@code attempt} without a round trip to the shard's leader if it can be repeated. The
+   * state machine checks the refs anyway, so a lagging node can at worst find an object missing.
    */
-  private void readOptimistically(long projectId, PushRequest request, InputStream pack, Attempt attempt) throws IOException {
+  private void readOptimistically(
+      long projectId, PushRequest request, InputStream pack, Attempt attempt) throws IOException {
     if (pack instanceof ByteArrayInputStream && !request.mayUploadReview()) {
       pack.mark(0);
       try (ProjectHandle project = cluster.readStale(projectId)) {

@@ -1,12 +1,12 @@
 package dev.legate.server.git;
 
-import java.io.ByteArrayInputStream;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +21,9 @@ final class SmartHttpRoutes {
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final String RECEIVE_PACK = "git-receive-pack";
 
-  /** A push that is in memory can be checked again, which allows {@link PushService} a faster read. */
+  /**
+   * A push that is in memory can be checked again, which allows {@link PushService} a faster read.
+   */
   private static final int MAX_REPLAYABLE_BYTES = 64 << 10;
 
   private final PushService pushes;
@@ -100,7 +102,9 @@ final class SmartHttpRoutes {
     String encoding = request.http().header("Content-Encoding");
     if (encoding == null) {
       long length = request.http().req().getContentLengthLong();
-      return length >= 0 && length <= MAX_REPLAYABLE_BYTES ? new ByteArrayInputStream(body.readNBytes((int) length)) : body;
+      return length >= 0 && length <= MAX_REPLAYABLE_BYTES
+          ? new ByteArrayInputStream(body.readNBytes((int) length))
+          : body;
     }
     if (!encoding.equals("gzip") && !encoding.equals("x-gzip")) {
       throw new HttpError(415, "unsupported_media_type", "Content-Encoding must be gzip or absent");

@@ -1,12 +1,11 @@
 package dev.legate.server.http;
 
-import org.eclipse.jetty.server.SslConnectionFactory;
-import io.javalin.http.servlet.DefaultTasks;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HandlerType;
+import io.javalin.http.servlet.DefaultTasks;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ public final class HttpServer implements AutoCloseable {
   /** The selectors accept connections themselves, which saves a hand-off between threads. */
   private static final int ACCEPTOR_COUNT = 0;
 
-  private static final int SELECTOR_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+  private static final int SELECTOR_COUNT =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final List<HandlerType> METHODS =
@@ -158,7 +159,8 @@ public final class HttpServer implements AutoCloseable {
   private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
     if (sslContext == null) {
       return bind(
-          new ServerConnector(server, ACCEPTOR_COUNT, SELECTOR_COUNT, new HttpConnectionFactory(http)),
+          new ServerConnector(
+              server, ACCEPTOR_COUNT, SELECTOR_COUNT, new HttpConnectionFactory(http)),
           config.host(),
           config.port());
     }
@@ -168,7 +170,12 @@ public final class HttpServer implements AutoCloseable {
     // Health checks address a node directly, under a name that the site's certificate lacks.
     https.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     return bind(
-        new ServerConnector(server, ACCEPTOR_COUNT, SELECTOR_COUNT, new SslConnectionFactory(ssl, "http/1.1"), new HttpConnectionFactory(https)),
+        new ServerConnector(
+            server,
+            ACCEPTOR_COUNT,
+            SELECTOR_COUNT,
+            new SslConnectionFactory(ssl, "http/1.1"),
+            new HttpConnectionFactory(https)),
         config.host(),
         config.port());
   }

@@ -1,9 +1,9 @@
 package dev.legate.server.http;
 
-import java.util.Comparator;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The route table. It is the only way to add an endpoint, so none can lack an access rule. */

@@ -1,15 +1,15 @@
 package dev.legate.server.config;
 
-import com.google.common.base.Splitter;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.legate.federation.FederationConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,12 +81,16 @@ class NodeConfigTest {
     String manual = Files.readString(Path.of("../docs/configuration.md"));
 
     assertThat(manual).contains(streamKeys(NodeConfig.class).map(key -> "`" + key + "`").toList());
-    assertThat(load(Splitter.onPattern("```(yaml)?").splitToList(manual).get(1)).nodes()).hasSize(3);
+    assertThat(load(Splitter.onPattern("```(yaml)?").splitToList(manual).get(1)).nodes())
+        .hasSize(3);
   }
 
   private static Stream<String> streamKeys(Class<?> type) {
-    return Stream.of(type.getRecordComponents()).flatMap(component -> component.getType().isRecord()
-        ? streamKeys(component.getType()).map(key -> component.getName() + "." + key) : Stream.of(component.getName()));
+    return Stream.of(type.getRecordComponents())
+        .flatMap(component ->
+            component.getType().isRecord()
+                ? streamKeys(component.getType()).map(key -> component.getName() + "." + key)
+                : Stream.of(component.getName()));
   }
 
   private NodeConfig load(String content) throws IOException {

@@ -10,7 +10,8 @@ class RoutesTest {
   void matchesLiteralsBeforeParametersBeforeWildcards() {
     List<String> expectedOrder =
         List.of(
-            "/api/v3/user", "/{owner}/{repo}/{commit}.diff",
+            "/api/v3/user",
+            "/{owner}/{repo}/{commit}.diff",
             "/{owner}/{repo}/<branch>/protection",
             "/{owner}/{repo}/<branch>",
             "/<rest>");

@@ -119,7 +119,7 @@ public final class Database implements AutoCloseable {
     families.forEach(resources::push);
     writeOptions = track(new WriteOptions());
     latest = new View(track(new ReadOptions()), ReadCache.LATEST);
- readCache = new ReadCache(READ_CACHE_SLOT_COUNT, () -> call(rocks::getLatestSequenceNumber));
+    readCache = new ReadCache(READ_CACHE_SLOT_COUNT, () -> call(rocks::getLatestSequenceNumber));
     if (Files.exists(corruptionMarker)) {
       close();
       throw new CorruptDataException(
@@ -251,17 +251,21 @@ public final class Database implements AutoCloseable {
   /** Reads keyspaces. */
   public sealed class View {
     final ReadOptions options;
-private final long sequence;
+    private final long sequence;
 
-private View(ReadOptions options, long sequence) {
-this.sequence = sequence;
+    private View(ReadOptions options, long sequence) {
+      this.sequence = sequence;
       this.options = options;
     }
 
     public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
       ReadOptions openOptions = requireOpen();
       byte[] encodedKey = keyspace.encodeKey(key);
-      return readCache.get(keyspace.family(), encodedKey, sequence, () -> call(() -> rocks.get(getFamily(keyspace), openOptions, encodedKey)));
+      return readCache.get(
+          keyspace.family(),
+          encodedKey,
+          sequence,
+          () -> call(() -> rocks.get(getFamily(keyspace), openOptions, encodedKey)));
     }
 
     public KeyValueReader newReader(Keyspace keyspace) {
@@ -343,8 +347,8 @@ this.sequence = sequence;
   /** Mutations that take effect atomically. */
   public final class Batch implements AutoCloseable {
     private final WriteBatch batch = new WriteBatch();
-private final List<ReadCache.Row> rows = new ArrayList<>();
-private boolean deletesRange;
+    private final List<ReadCache.Row> rows = new ArrayList<>();
+    private boolean deletesRange;
 
     private Batch() {}
 
@@ -353,21 +357,21 @@ private boolean deletesRange;
         @Override
         public void put(byte[] key, byte[] value) {
           byte[] encodedKey = keyspace.encodeKey(key);
-run(() -> batch.put(getFamily(keyspace), encodedKey, value));
-rows.add(new ReadCache.Row(keyspace.family(), encodedKey, value));
+          run(() -> batch.put(getFamily(keyspace), encodedKey, value));
+          rows.add(new ReadCache.Row(keyspace.family(), encodedKey, value));
         }
 
         @Override
         public void delete(byte[] key) {
           byte[] encodedKey = keyspace.encodeKey(key);
-run(() -> batch.delete(getFamily(keyspace), encodedKey));
-rows.add(new ReadCache.Row(keyspace.family(), encodedKey, null));
+          run(() -> batch.delete(getFamily(keyspace), encodedKey));
+          rows.add(new ReadCache.Row(keyspace.family(), encodedKey, null));
         }
       };
     }
 
     public void deleteAll(Keyspace keyspace) {
-deletesRange = true;
+      deletesRange = true;
       run(() ->
           batch.deleteRange(getFamily(keyspace), keyspace.encodeStart(), keyspace.encodeEnd()));
     }
@@ -379,9 +383,13 @@ deletesRange = true;
     /** Writes the mutations and empties the batch. */
     public void write() {
       Runnable write = () -> run(() -> rocks.write(writeOptions, batch));
-if (deletesRange) { readCache.writeAndClear(write); } else { readCache.writeThrough(rows, write); }
-deletesRange = false;
-rows.clear();
+      if (deletesRange) {
+        readCache.writeAndClear(write);
+      } else {
+        readCache.writeThrough(rows, write);
+      }
+      deletesRange = false;
+      rows.clear();
       batch.clear();
     }
 

@@ -1,19 +1,20 @@
 package dev.legate.storage.db;
 
-import java.util.zip.CRC32C;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A direct-mapped, write-through cache of point reads, absent keys included, that also serves
- * snapshots. A push reads the same few keys dozens of times, and each native read costs microseconds.
+ * snapshots. A push reads the same few keys dozens of times, and each native read costs
+ * microseconds.
  *
- * <p>A slot is emptied and locked before any of its keys is written. So a cached value is always the
- * latest one, and it is also right for every snapshot from the slot's sequence number on.
+ * <p>A slot is emptied and locked before any of its keys is written. So a cached value is always
+ * the latest one, and it is also right for every snapshot from the slot's sequence number on.
  */
 final class ReadCache {
   /** The sequence number of a read that is not from a snapshot. */
@@ -50,7 +51,8 @@ final class ReadCache {
   }
 
   /** Returns the value of {@code key} at {@code sequence}, from {@code loader} if necessary. */
-  byte @Nullable [] get(Keyspace.Family family, byte[] key, long sequence, Supplier<byte @Nullable []> loader) {
+  byte @Nullable [] get(
+      Keyspace.Family family, byte[] key, long sequence, Supplier<byte @Nullable []> loader) {
     int index = computeIndex(key);
     Slot slot = slots.get(index);
     if (slot.writerCount() > 0 || slot.sequence() > sequence) {
@@ -101,7 +103,8 @@ final class ReadCache {
   }
 
   private void unlockSlot(int index, @Nullable Row row, long sequence) {
-    slots.updateAndGet(index, slot -> new Slot(row, Math.max(sequence, slot.sequence()), slot.writerCount() - 1));
+    slots.updateAndGet(
+        index, slot -> new Slot(row, Math.max(sequence, slot.sequence()), slot.writerCount() - 1));
   }
 
   private int computeIndex(byte[] key) {

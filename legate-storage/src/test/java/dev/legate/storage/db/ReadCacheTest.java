@@ -1,20 +1,23 @@
 package dev.legate.storage.db;
 
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.primitives.Ints;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+
 class ReadCacheTest {
   private static final int WRITER_COUNT = 3;
   private static final int WRITE_COUNT = 30_000;
 
   /** The database: the value of each writer's key, by sequence number. */
-  private final ConcurrentSkipListMap<Long, int[]> versions = new ConcurrentSkipListMap<>(Map.of(0L, new int[WRITER_COUNT]));
+  private final ConcurrentSkipListMap<Long, int[]> versions =
+      new ConcurrentSkipListMap<>(Map.of(0L, new int[WRITER_COUNT]));
 
   /** Has fewer slots than keys, so that writers collide. */
   private final ReadCache cache = new ReadCache(2, versions::lastKey);
@@ -22,9 +25,13 @@ class ReadCacheTest {
   @Test
   void concurrentReadsSeeExactlyTheirSnapshot() {
     List<CompletableFuture<Void>> writers =
-        IntStream.range(0, WRITER_COUNT).mapToObj(key -> CompletableFuture.runAsync(() -> writeAndRead(key), Thread.ofPlatform()::start)).toList();
+        IntStream.range(0, WRITER_COUNT)
+            .mapToObj(key ->
+                CompletableFuture.runAsync(() -> writeAndRead(key), Thread.ofPlatform()::start))
+            .toList();
 
-    assertThat(writers).allSatisfy(writer -> assertThat(writer).succeedsWithin(Duration.ofMinutes(2)));
+    assertThat(writers)
+        .allSatisfy(writer -> assertThat(writer).succeedsWithin(Duration.ofMinutes(2)));
   }
 
   private void writeAndRead(int ownKey) {
@@ -42,7 +49,8 @@ class ReadCacheTest {
     if (value % 100 == 0) {
       cache.writeAndClear(() -> commit(key, value));
     } else {
-      var row = new ReadCache.Row(Keyspace.Family.STATE, Ints.toByteArray(key), Ints.toByteArray(value));
+      var row =
+          new ReadCache.Row(Keyspace.Family.STATE, Ints.toByteArray(key), Ints.toByteArray(value));
       cache.writeThrough(List.of(row), () -> commit(key, value));
     }
   }
@@ -54,6 +62,11 @@ class ReadCacheTest {
   }
 
   private int read(int key, long sequence) {
-    return Ints.fromByteArray(cache.get(Keyspace.Family.STATE, Ints.toByteArray(key), sequence, () -> Ints.toByteArray(versions.floorEntry(sequence).getValue()[key])));
+    return Ints.fromByteArray(
+        cache.get(
+            Keyspace.Family.STATE,
+            Ints.toByteArray(key),
+            sequence,
+            () -> Ints.toByteArray(versions.floorEntry(sequence).getValue()[key])));
   }
 }
