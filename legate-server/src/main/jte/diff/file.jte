@@ -30,6 +30,9 @@
       @elseif(change.type() == ChangeType.ADD && change.newMode() != FileMode.REGULAR_FILE)
         <span class="badge neutral">mode ${change.newMode().toString()}</span>
       @endif
+      @if(file.lazy() && file.hasAnnotations())
+        <span class="badge accent">has comments</span>
+      @endif
       @if(!diff.edits().isEmpty())
         @template.diff.lineCounts(diff.additions(), diff.deletions())
       @endif

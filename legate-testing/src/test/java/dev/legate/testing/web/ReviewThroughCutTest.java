@@ -83,6 +83,7 @@ class ReviewThroughCutTest {
 
     Page reviewer = chromium.openPage(cluster.replica(), fixture.reviewer(), frankfurtReviewPath);
     commentOnFrankfurtReview(reviewer);
+    checkVoteIsKeptAsDraft(reviewer);
     commentOnChangedLine(reviewer);
 
     String fix =
@@ -131,6 +132,15 @@ class ReviewThroughCutTest {
     fillField(page, "Add a comment", "Greetings from Bangalore.");
     submitForm(page, "Comment");
     assertThat(page.locator(".comment:has(.pending)")).containsText("Greetings from Bangalore.");
+  }
+
+  private static void checkVoteIsKeptAsDraft(Page page) {
+    page.locator("#review-menu").click();
+    findField(page, "Approve").check();
+    findButton(page, "Publish review").click();
+    assertThat(page.locator("[role=alert]")).containsText("frankfurt");
+    page.reload();
+    assertThat(page.locator("#review-menu")).containsText("unsent vote");
   }
 
   private static void commentOnChangedLine(Page page) {

@@ -37,6 +37,10 @@ public record FileView(
     return source.overlay().viewedPaths().contains(diff.path());
   }
 
+  public boolean hasAnnotations() {
+    return !getAnnotations().isEmpty();
+  }
+
   public @Nullable Content findFileAnnotation() {
     return getAnnotations().get(Position.WHOLE_FILE);
   }
