@@ -11,7 +11,8 @@ sealed interface Action {
 
   record ReadRef(String ref, String id) implements Action {}
 
-  record ReadRefHistory(String ref, List<RefChange> changes) implements Action {}
+  /** A read of a ref's updates, of which the first {@code finalCount} were reported as final. */
+  record ReadRefHistory(String ref, List<RefChange> changes, int finalCount) implements Action {}
 
   /** A fetch of a commit that the site had advertised; {@code defect} is empty if it is whole. */
   record Fetch(String ref, String id, String defect) implements Action {}

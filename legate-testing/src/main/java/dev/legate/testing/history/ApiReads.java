@@ -10,14 +10,17 @@ import java.util.stream.Stream;
 final class ApiReads {
   private ApiReads() {}
 
-  static List<RefChange> readRefHistory(RestClient api, TestProject project, String ref) {
+  static Action.ReadRefHistory readRefHistory(RestClient api, TestProject project, String ref) {
     JsonNode entries =
         api.getAllPages(project.legateApiPath("/ref-history?ref=" + RestClient.encode(ref)));
-    return entries
-        .valueStream()
-        .map(
-            entry -> new RefChange(ref, entry.path("oldId").asText(), entry.path("newId").asText()))
-        .toList();
+    List<RefChange> changes =
+        entries
+            .valueStream()
+            .map(entry ->
+                new RefChange(ref, entry.path("oldId").asText(), entry.path("newId").asText()))
+            .toList();
+    int finalCount = entries.findValuesAsText("final").lastIndexOf("true") + 1;
+    return new Action.ReadRefHistory(ref, changes, finalCount);
   }
 
   /** Returns the comments of a review, followed by its votes. */

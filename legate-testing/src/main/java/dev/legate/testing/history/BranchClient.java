@@ -77,10 +77,8 @@ final class BranchClient {
     ClientSession session = context.openSession(context.drawProject());
     String ref = context.drawPercent(10) ? Workspace.PROTECTED_REF : drawRef();
     session.execute(
-        new ReadRefHistory(ref, List.of()),
-        () ->
-            new ReadRefHistory(
-                ref, ApiReads.readRefHistory(session.api(user), session.project(), ref)));
+        new ReadRefHistory(ref, List.of(), 0),
+        () -> ApiReads.readRefHistory(session.api(user), session.project(), ref));
   }
 
   /** Forces a handoff of a contended branch, or grants a replica a name that the primary owns. */

@@ -43,7 +43,7 @@ final class FinalStateReader {
     RestClient api = node.api(workspace.author());
     Map<String, List<RefChange>> histories = new HashMap<>();
     for (String ref : listPushedRefs(project)) {
-      histories.put(ref, ApiReads.readRefHistory(api, project, ref));
+      histories.put(ref, ApiReads.readRefHistory(api, project, ref).changes());
     }
     List<ProjectState.Review> reviews =
         api.getAllPages(project.apiPath("/pulls?state=all"))

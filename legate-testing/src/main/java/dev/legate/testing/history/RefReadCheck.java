@@ -21,6 +21,8 @@ final class RefReadCheck extends Check {
 
   private final ListMultimap<ProjectKey<String>, Operation<Push>> pushesByRef =
       ArrayListMultimap.create();
+  private final ListMultimap<ProjectKey<String>, Operation<ReadRefHistory>> historyReadsByRef =
+      ArrayListMultimap.create();
 
   RefReadCheck(History history) {
     super(history);
@@ -31,6 +33,10 @@ final class RefReadCheck extends Check {
     for (Operation<Push> push : history.selectAll(Push.class)) {
       push.action().changes().forEach(change -> pushesByRef.put(push.qualify(change.ref()), push));
     }
+    for (Operation<ReadRefHistory> read : history.selectAcknowledged(ReadRefHistory.class)) {
+      historyReadsByRef.put(read.qualify(read.action().ref()), read);
+      checkPrefix(read);
+    }
     history.selectAcknowledged(ReadRef.class).stream()
         .sorted(comparingLong(Operation::startNanos))
         .collect(
@@ -38,7 +44,6 @@ final class RefReadCheck extends Check {
                 read -> List.of(read.site(), read.project(), read.action().ref())))
         .values()
         .forEach(this::checkLinearizable);
-    history.selectAcknowledged(ReadRefHistory.class).forEach(this::checkPrefix);
     history.selectAcknowledged(Fetch.class).forEach(this::checkComplete);
   }
 
@@ -52,13 +57,7 @@ final class RefReadCheck extends Check {
 
     Queue<Observation> pending =
         new PriorityQueue<>(comparingLong(seen -> seen.operation().endNanos()));
-    for (Operation<Push> push : pushesByRef.get(first.qualify(ref))) {
-      if (push.wasAcknowledged() && push.site().equals(first.site())) {
-        for (RefChange change : push.action().changes()) {
-          pending.add(new Observation(push, changes.indexOf(change) + 1));
-        }
-      }
-    }
+    pending.addAll(listObservations(first.site(), first.qualify(ref), changes));
     Observation newest = new Observation(first, 0);
     for (Operation<ReadRef> read : reads) {
       while (!pending.isEmpty() && pending.element().operation().endedBefore(read)) {
@@ -77,6 +76,27 @@ final class RefReadCheck extends Check {
         pending.add(new Observation(read, version));
       }
     }
+  }
+
+  private List<Observation> listObservations(
+      String site, ProjectKey<String> ref, List<RefChange> changes) {
+    List<Observation> observations = new ArrayList<>();
+    for (Operation<Push> push : pushesByRef.get(ref)) {
+      if (push.wasAcknowledged() && push.site().equals(site)) {
+        for (RefChange change : push.action().changes()) {
+          observations.add(new Observation(push, changes.indexOf(change) + 1));
+        }
+      }
+    }
+    for (Operation<ReadRefHistory> read : historyReadsByRef.get(ref)) {
+      if (read.site().equals(site)) {
+        observations.add(new Observation(read, read.action().changes().size()));
+      } else if (site.equals(history.primarySite())) {
+        // A replica may call an update final only after the primary has applied it.
+        observations.add(new Observation(read, read.action().finalCount()));
+      }
+    }
+    return observations;
   }
 
   private boolean wasSentAfter(RefChange change, Operation<?> read) {

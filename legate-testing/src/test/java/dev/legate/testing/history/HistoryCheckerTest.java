@@ -45,7 +45,7 @@ class HistoryCheckerTest {
     history.overlapNext();
     history.acknowledge(REPLICA, new ReadRef(REF, ABSENT));
     history.acknowledge(PRIMARY, new ReadRef(REF, ABSENT));
-    history.acknowledge(PRIMARY, new ReadRefHistory(REF, List.of()));
+    history.acknowledge(PRIMARY, new ReadRefHistory(REF, List.of(), 0));
 
     assertViolations();
   }
@@ -161,6 +161,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsFinalUpdateThatThePrimaryLacks() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.acknowledge(REPLICA, new ReadRefHistory(REF, List.of(CREATE_A), 1));
+    history.acknowledge(PRIMARY, new ReadRef(REF, ABSENT));
+
+    assertViolations("P4: A read of a ref was stale");
+  }
+
+  @Test
   void acceptsAbsenceOnlyAfterDeletionWasSent() {
     pushAndApply(REPLICA, CREATE_A);
     history.acknowledge(REPLICA, new ReadRef(REF, ABSENT));
@@ -175,7 +184,7 @@ class HistoryCheckerTest {
   void detectsViewOutsideTheFinalHistory() {
     pushAndApply(PRIMARY, CREATE_A);
     history.acknowledge(REPLICA, new ReadRef(REF, "d"));
-    history.acknowledge(REPLICA, new ReadRefHistory(REF, List.of(CREATE_D)));
+    history.acknowledge(REPLICA, new ReadRefHistory(REF, List.of(CREATE_D), 0));
 
     assertViolations(
         "P4: A read returned a value outside the ref's history",
