@@ -34,18 +34,7 @@ final class ProjectHandler {
                 project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
             .setLifecycle(Lifecycle.ACTIVE)
             .setCreatedAtMillis(transaction.timeMillis()));
-    long creatorId = transaction.context().actor().getUserId();
-    if (catalog
-        .findMembership(creatorId, project.getOwnerId(), 0)
-        .filter(member -> !member.getAdmin())
-        .isPresent()) {
-      putGrant(
-          Grant.newBuilder()
-              .setProjectId(id)
-              .setGranteeId(creatorId)
-              .setRole(Grant.Role.ADMIN)
-              .build());
-    }
+    grantAdminToActor(id, project.getOwnerId());
   }
 
   void updateProject(UpdateProject update) {
@@ -54,6 +43,7 @@ final class ProjectHandler {
     if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
       project.setOwnerId(update.getOwnerId());
       removeTeamGrants(previous);
+      grantAdminToActor(previous.getId(), update.getOwnerId());
     }
     if (update.hasName()) {
       project.setName(update.getName());
@@ -100,6 +90,22 @@ final class ProjectHandler {
           CatalogChange.newBuilder()
               .setGrant(grant)
               .setRemoved(grant.getRole() == Grant.Role.NONE));
+    }
+  }
+
+  /** A member who brings a project into an organization would otherwise have no access to it. */
+  private void grantAdminToActor(long projectId, long ownerId) {
+    long actorId = transaction.context().actor().getUserId();
+    if (catalog
+        .findMembership(actorId, ownerId, 0)
+        .filter(member -> !member.getAdmin())
+        .isPresent()) {
+      putGrant(
+          Grant.newBuilder()
+              .setProjectId(projectId)
+              .setGranteeId(actorId)
+              .setRole(Grant.Role.ADMIN)
+              .build());
     }
   }
 

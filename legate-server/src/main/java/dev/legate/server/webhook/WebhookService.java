@@ -7,10 +7,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -22,11 +24,14 @@ import dev.legate.server.catalog.OrganizationService;
 import dev.legate.server.http.Json;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import java.io.IOException;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
 public final class WebhookService {
@@ -43,6 +48,7 @@ public final class WebhookService {
           "status",
           "repository");
 
+  private static final Logger logger = LoggerFactory.getLogger(WebhookService.class);
   private static final int MAX_HOOKS_PER_TARGET = 20;
   private static final int MAX_HOOK_BYTES = 8 << 10;
   private static final int MAX_APPEND_ATTEMPTS = 20;
@@ -144,7 +150,10 @@ public final class WebhookService {
     requireAccepted(
         federation.execute(
             Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
-    return hooks.insertHook(hook, cluster.syncCatalog().findSite(cluster.site()).orElseThrow());
+    Webhook created =
+        hooks.insertHook(hook, cluster.syncCatalog().findSite(cluster.site()).orElseThrow());
+    initializeCursor(created);
+    return created;
   }
 
   public Webhook updateHook(Target target, int hookId, Settings settings) {
@@ -155,6 +164,9 @@ public final class WebhookService {
       hook.setActivatedAtMillis(clock.millis());
     }
     hooks.replaceHook(previous, hook.build());
+    if (hook.getActive() && !previous.getActive()) {
+      initializeCursor(hook.build());
+    }
     return hook.build();
   }
 
@@ -201,6 +213,22 @@ public final class WebhookService {
     return readQueue(access, hookId, queue -> queue.findEntry(deliveryId))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
+  }
+
+  /**
+   * Starts a project's hook at the current log position, so that clock skew cannot skip a record.
+   */
+  private void initializeCursor(Webhook hook) {
+    Optional<Project> project = catalog.view().findProject(hook.getTargetId());
+    if (project.isEmpty()) {
+      return;
+    }
+    try {
+      enqueuer.enqueueBatch(project.get(), hook);
+    } catch (IOException | RefusedException | OutcomeUnknownException e) {
+      logger.debug("The leader will initialize the cursor: hookId={}", hook.getId(), e);
+    }
+    dispatcher.wakeLeader(hook.getTargetId());
   }
 
   private void appendEntry(ProjectAccess access, int hookId, DeliveryQueue.Entry entry) {
