@@ -34,6 +34,7 @@ class ForwardingTest {
   @Test
   void forwardedPushIsReadableOnEveryNodeOfTheForwardingSite() {
     branch.push(frankfurt);
+    cluster.awaitConvergence();
 
     for (TestNode node : bangalore.nodes()) {
       branch.push(node);

@@ -1,0 +1,42 @@
+# Transport between sites
+
+## Problem
+
+Sites place projects on shards independently, leaders move, and the link drops silently. Records must
+be pipelined, and one stuck project must not delay another.
+
+## Options
+
+These were compared on paper; only the last was built.
+
+| Design | Why not |
+|---|---|
+| One long-lived stream per pair of shards | The shard maps differ, and one project that waits for a file blocks the stream. |
+| The receiver pulls | It does not know which of 140,000 projects changed, and each pull adds half a round trip. |
+| Independent unary requests, each naming the version vector that must precede it | Chosen. |
+
+Any node accepts a request and relays it to a holder of the project, so there is no session to
+rebuild after an election. The reply is the acknowledgement, and it travels in the idle direction of
+the connection. Forwards, merges and lease recalls are the same request with a handler, which is why
+each costs one round trip: the records travel beside the request and the reply.
+
+## What went wrong
+
+- **One commit per delivery.** Deliveries that overtook each other waited in turn, so a project with
+  150 records a second queued at the receiver. With 50 forced handoffs a second on saturated cores,
+  a handoff took 4.4 s at the median and 29 were refused at the cap. The delivery whose turn comes
+  now commits its waiting successors too. The next run had a median of 0.29 s and no refusal, but it
+  also turned off the optimizing compiler, so the gain of this change alone was not measured.
+- **A grant into a silent cut answered 200.** The history checker found that an administrator was
+  told that the replica owned a scope which nobody could write. An explicit grant now waits for the
+  new owner, and otherwise reports an unknown outcome.
+- **Personal branches could leave their owner.** A colleague's push to an idle `alice/x` took its
+  lease, and Alice was refused in the next cut. Personal scopes are now pinned, with a pin that
+  follows the user.
+
+## Rollbacks
+
+The plan was to stop a project whenever the handshake shows a rollback. A site that lost only its
+peer's records has just one history, and stopping the catalog there would freeze every user and
+permission. In that case the peer sends the records again and an alert is raised. A project stops
+only when the site lost records of its own.
