@@ -46,6 +46,11 @@ term to a temporary file and renames it on close, even if the write failed, so a
 empty `raft-meta` and the member never opens again. We had read that class's callers and missed it. The
 file is now rebuilt, which is safe only because the guard assumes that every vote was forgotten.
 
+The history checker found a permanent outage: both followers needed a snapshot, each closed its member to
+import one, and the download waited for a confirmed leader, which needed one of them. Any recovered member's
+applied state is committed, so it is now a valid source. A member also keeps its standing as a witness across
+a snapshot; it had been treated like a lost disk.
+
 gRPC kept failing calls to a node that had just started, from its cached connection failure. Channels
 now dial again on the next call.
 

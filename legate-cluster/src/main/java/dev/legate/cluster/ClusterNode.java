@@ -52,7 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterNode implements SiteCluster, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ClusterNode.class);
 
-  /** After this, a shard that is still waiting no longer keeps the node from serving the others. */
+  /** After this, a shard without a leader no longer keeps the node from serving the others. */
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;
@@ -276,8 +276,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     Topology topology = context.topology().get();
     if (!startedUp && !Placements.listProjectShards(topology).isEmpty()) {
       startedUp =
-          startupDeadline.isExpired()
-              || topology.getShardsList().stream().allMatch(this::hasStartedUp);
+          topology.getShardsList().stream().allMatch(this::hasStartedUp);
     }
     return startedUp && Placements.findNode(topology, nodeName()).isPresent();
   }
@@ -323,11 +322,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return shard.submit(commands);
   }
 
-  private boolean hasStartedUp(ShardPlacement placement) {
+  private boolean hasStartedUp(ShardPlacement placement) { Shard shard = shards.get(placement.getId()); if (startupDeadline.isExpired() && shard.client().isInOutage()) { return true; }
     return !placement.getCreating()
         && (placement.getTargetMembersCount() > 0
             || !placement.getMembersList().contains(nodeName())
-            || shards.get(placement.getId()).isServing());
+            || shard.isServing());
   }
 
   private void drainIfCorrupt() {

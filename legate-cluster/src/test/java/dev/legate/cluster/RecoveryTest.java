@@ -157,14 +157,7 @@ class RecoveryTest {
 
   @Test
   void nodeBehindPurgedLogCatchesUpFromSnapshot() throws IOException {
-    site.stop("c");
-    TestSite.waitUntil(() -> {
-      writeFiller(1);
-      return listLogFiles("a", "log_\\d-\\d+").isEmpty()
-          && listLogFiles("b", "log_\\d-\\d+").isEmpty()
-          && !listLogFiles("a", "log_\\d+-\\d+").isEmpty();
-    });
-    site.write("a", PROJECT_ID, "key", "new");
+stopCAndPurgeLogs();
     site.start("c");
 
     assertNodesRead("new", "c");
@@ -173,7 +166,27 @@ class RecoveryTest {
   }
 
   @Test
-  void lostDatabaseIsRebuilt() throws IOException {
+void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsWiped() throws IOException {
+stopCAndPurgeLogs();
+site.stop("a", "b");
+site.wipeDisk("b");
+site.start("a", "b", "c");
+
+assertNodesRead("new", "a", "b", "c");
+}
+
+@Test
+void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsRolledBack() throws IOException {
+site.stop("b"); site.saveDisk("b"); site.start("b"); site.awaitReady("b");
+stopCAndPurgeLogs();
+site.stop("b");
+site.rollBackDisk("b");
+site.start("b", "c");
+
+assertNodesRead("new", "a", "b", "c");
+}
+
+@Test void lostDatabaseIsRebuilt() throws IOException {
     site.stop("c");
     Disk.deleteRecursively(site.getSettings("c").storeDirectory());
     site.start("c");
@@ -204,7 +217,17 @@ class RecoveryTest {
     Files.write(file, bytes);
   }
 
-  private void writeOnlyToAAndBThenStop() {
+  private void stopCAndPurgeLogs() {    site.stop("c");
+    TestSite.waitUntil(() -> {
+      writeFiller(1);
+      return listLogFiles("a", "log_\\d-\\d+").isEmpty()
+          && listLogFiles("b", "log_\\d-\\d+").isEmpty()
+          && !listLogFiles("a", "log_\\d+-\\d+").isEmpty();
+    });
+    site.write("a", PROJECT_ID, "key", "new");
+}
+
+private void writeOnlyToAAndBThenStop() {
     site.stop("c");
     site.write("a", PROJECT_ID, "key", "new");
     site.stop("a", "b");

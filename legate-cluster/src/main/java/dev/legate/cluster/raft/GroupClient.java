@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.storage.LogPosition;
+import java.util.Comparator;
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -46,8 +49,11 @@ public final class GroupClient {
     return findLeaderOfLocalMember().or(() -> confirmedLeader);
   }
 
-  /**
-   * Returns the status of a leader that a quorum confirmed after this call began, or empty at the
+  /** Returns whether the group has had no leader for longer than the request timeout. */
+public boolean isInOutage() { return outageDeadline.filter(Deadline::isExpired).isPresent(); }
+
+/**
+* Returns the status of a leader that a quorum confirmed after this call began, or empty at the
    * deadline. Its term and commit index are the read index of a linearizable read.
    *
    * <p>A member needs one round trip, because it counts towards the quorum itself. Ratis's own read
@@ -59,7 +65,7 @@ public final class GroupClient {
       while (!deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
         Optional<MemberStatus> leader =
             confirmation.runOrJoin().get(deadline.getRemaining().toNanos(), NANOSECONDS);
-        if (leader.isPresent() || outageDeadline.filter(Deadline::isExpired).isPresent()) {
+        if (leader.isPresent() || isInOutage()) {
           return leader;
         }
       }
@@ -73,7 +79,18 @@ public final class GroupClient {
     return Optional.empty();
   }
 
-  /** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
+  /**
+* Returns the leader, or else a recovered member that has applied more than {@code applied}. A
+* group whose followers all need a snapshot has no leader until one of them has got it.
+*/
+public Optional<MemberStatus> findSnapshotSource(LogPosition applied) {
+Predicate<MemberStatus> isAhead = status -> status.getRecovered() && status.getAppliedIndex() > applied.index() && consensus.acceptsLineage(groupId, status.getLineage());
+return pollForLeader().or(() -> consensus.peers().listExpectedMembers(groupId).stream()
+.flatMap(node -> consensus.tryFetchStatus(node, groupId).stream()).filter(isAhead)
+.max(Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getAppliedIndex)));
+}
+
+/** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
   public void refreshLeader() {
     if ((findLeaderOfLocalMember().isEmpty() || outageDeadline.isPresent())
         && refreshing.compareAndSet(false, true)) {

@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import java.io.Reader;
+import java.nio.file.NoSuchFileException;
+import java.util.Properties;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
@@ -76,16 +79,22 @@ public final class GroupDirectory {
   }
 
   /**
-   * Replaces the directory with an empty log that continues a snapshot.
-   *
-   * @param members empty if the entries after the snapshot will supply the membership
-   */
-  public void createAfterSnapshot(long lineage, List<String> members, LogPosition position)
-      throws IOException {
-    create(lineage, members, position, false);
-  }
+   * Makes the member continue from an imported snapshot. An existing member keeps its history,
+* because a snapshot supersedes only entries that it covers or that were never committed.
+*
+* @param members empty if the entries after the snapshot will supply the membership
+*/
+public void continueFromSnapshot(long lineage, List<String> members, LogPosition position) throws IOException {
+if (!exists()) { create(lineage, members, position, false); } else if (!members.isEmpty()) {
+// The entries that changed the membership may be among those that the snapshot replaced.
+for (Path file : Disk.listDirectory(resolveLogDirectory(root, lineage))) {
+if (file.getFileName().toString().startsWith(TERM_FILE + ".")) { Files.delete(file); }
+}
+writeMembers(root, members);
+}
+}
 
-  public void delete() throws IOException {
+public void delete() throws IOException {
     Disk.deleteRecursively(temporary);
     if (exists()) {
       DurableFiles.move(root, temporary);
@@ -114,7 +123,7 @@ public final class GroupDirectory {
         Files.delete(file);
       }
     }
-    if (Files.notExists(segments.directory().resolve(TERM_FILE))) {
+    if (readTerm(segments.directory()) < applied.term()) {
       writeTerm(segments.directory(), Math.max(applied.term(), segments.readLastTerm()));
     }
     return segments;
@@ -156,7 +165,16 @@ public final class GroupDirectory {
     DurableFiles.write(root.resolve(HISTORY_MARKER), new byte[0]);
   }
 
-  private static void writeTerm(Path logDirectory, long term) throws IOException {
+  private static void writeMembers(Path base, List<String> members) throws IOException { DurableFiles.write(base.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8)); }
+
+/** Returns -1 if the file is missing. */
+private static long readTerm(Path logDirectory) throws IOException {
+Properties properties = new Properties();
+try (Reader reader = Files.newBufferedReader(logDirectory.resolve(TERM_FILE))) { properties.load(reader); } catch (NoSuchFileException e) { return -1; }
+return Long.parseLong(properties.getProperty("term", "-1"));
+}
+
+private static void writeTerm(Path logDirectory, long term) throws IOException {
     DurableFiles.write(
         logDirectory.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }
@@ -178,7 +196,7 @@ public final class GroupDirectory {
     DurableFiles.createDirectories(logDirectory);
     // Ratis would start at term 0, below that of the applied entries.
     writeTerm(logDirectory, position.term());
-    DurableFiles.write(temporary.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
+    writeMembers(temporary, members);
     DurableFiles.write(temporary.resolve(LINEAGE_FILE), Long.toString(lineage).getBytes(UTF_8));
     if (hasHistory) {
       DurableFiles.write(temporary.resolve(HISTORY_MARKER), new byte[0]);

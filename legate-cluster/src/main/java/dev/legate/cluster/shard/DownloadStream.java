@@ -32,15 +32,15 @@ final class DownloadStream extends BlockInputStream {
         request.hasFile() ? TransferService.SILENCE_TIMEOUT : TransferService.DISK_WORK_TIMEOUT;
   }
 
-  /** Opens a snapshot with everything that {@code leader} had committed. */
-  static DownloadStream ofSnapshot(NodeContext context, int shardId, MemberStatus leader) {
+  /** Opens a snapshot with everything that {@code source} had committed. */
+  static DownloadStream ofSnapshot(NodeContext context, int shardId, MemberStatus source) {
     return new DownloadStream(
         context,
-        leader.getNode(),
+        source.getNode(),
         DownloadRequest.newBuilder()
             .setShardId(shardId)
             .setSnapshot(true)
-            .setMinimumIndex(leader.getCommitIndex())
+            .setMinimumIndex(source.getCommitIndex())
             .build());
   }
 

@@ -227,18 +227,14 @@ final class Replica implements AutoCloseable {
   }
 
   private void rebuildFromSnapshot() throws IOException {
-    MemberStatus source = confirmLeader();
-    logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
-    downloads.downloadSnapshot(source, applier);
-    MemberStatus leader = confirmLeader();
-    boolean member =
-        Quorums.hasSettledMembership(leader)
-            && leader.getMembersList().contains(context.nodeName());
-    directory.createAfterSnapshot(
-        leader.getLineage(),
-        member ? leader.getMembersList() : List.of(),
-        applier.getAppliedPosition());
-    logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
+MemberStatus source = client.findSnapshotSource(applier.getAppliedPosition()).orElseThrow(() -> context.createOutageRefusal(shardId));
+logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
+downloads.downloadSnapshot(source, applier);
+// The membership must be at least as new as the snapshot.
+MemberStatus latest = context.consensus().tryFetchStatus(source.getNode(), shardId).filter(status -> status.getLineage() == source.getLineage()).orElseThrow(() -> context.createOutageRefusal(shardId));
+boolean member = latest.getOldMembersCount() == 0 && latest.getMembersList().contains(context.nodeName());
+directory.continueFromSnapshot(source.getLineage(), member ? latest.getMembersList() : List.of(), applier.getAppliedPosition());
+logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
   }
 
   private MemberStatus confirmLeader() {

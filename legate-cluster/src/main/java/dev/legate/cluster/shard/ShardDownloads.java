@@ -95,9 +95,9 @@ final class ShardDownloads implements AutoCloseable {
             }));
   }
 
-  void downloadSnapshot(MemberStatus leader, ShardApplier applier) throws IOException {
+  void downloadSnapshot(MemberStatus source, ShardApplier applier) throws IOException {
 
-    try (InputStream snapshot = DownloadStream.ofSnapshot(context, shardId, leader)) {
+    try (InputStream snapshot = DownloadStream.ofSnapshot(context, shardId, source)) {
       applier.importSnapshot(snapshot);
     }
     context.meters().counter("legate.cluster.snapshots.installed").increment();
