@@ -275,8 +275,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     }
     Topology topology = context.topology().get();
     if (!startedUp && !Placements.listProjectShards(topology).isEmpty()) {
-      startedUp =
-          topology.getShardsList().stream().allMatch(this::hasStartedUp);
+      startedUp = topology.getShardsList().stream().allMatch(this::hasStartedUp);
     }
     return startedUp && Placements.findNode(topology, nodeName()).isPresent();
   }
@@ -322,7 +321,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return shard.submit(commands);
   }
 
-  private boolean hasStartedUp(ShardPlacement placement) { Shard shard = shards.get(placement.getId()); if (startupDeadline.isExpired() && shard.client().isInOutage()) { return true; }
+  private boolean hasStartedUp(ShardPlacement placement) {
+    Shard shard = shards.get(placement.getId());
+    if (startupDeadline.isExpired() && shard.client().isInOutage()) {
+      return true;
+    }
     return !placement.getCreating()
         && (placement.getTargetMembersCount() > 0
             || !placement.getMembersList().contains(nodeName())

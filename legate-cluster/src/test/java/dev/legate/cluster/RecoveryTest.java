@@ -157,7 +157,7 @@ class RecoveryTest {
 
   @Test
   void nodeBehindPurgedLogCatchesUpFromSnapshot() throws IOException {
-stopCAndPurgeLogs();
+    stopCAndPurgeLogs();
     site.start("c");
 
     assertNodesRead("new", "c");
@@ -166,27 +166,31 @@ stopCAndPurgeLogs();
   }
 
   @Test
-void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsWiped() throws IOException {
-stopCAndPurgeLogs();
-site.stop("a", "b");
-site.wipeDisk("b");
-site.start("a", "b", "c");
+  void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsWiped() throws IOException {
+    stopCAndPurgeLogs();
+    site.stop("a", "b");
+    site.wipeDisk("b");
+    site.start("a", "b", "c");
 
-assertNodesRead("new", "a", "b", "c");
-}
+    assertNodesRead("new", "a", "b", "c");
+  }
 
-@Test
-void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsRolledBack() throws IOException {
-site.stop("b"); site.saveDisk("b"); site.start("b"); site.awaitReady("b");
-stopCAndPurgeLogs();
-site.stop("b");
-site.rollBackDisk("b");
-site.start("b", "c");
+  @Test
+  void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsRolledBack() throws IOException {
+    site.stop("b");
+    site.saveDisk("b");
+    site.start("b");
+    site.awaitReady("b");
+    stopCAndPurgeLogs();
+    site.stop("b");
+    site.rollBackDisk("b");
+    site.start("b", "c");
 
-assertNodesRead("new", "a", "b", "c");
-}
+    assertNodesRead("new", "a", "b", "c");
+  }
 
-@Test void lostDatabaseIsRebuilt() throws IOException {
+  @Test
+  void lostDatabaseIsRebuilt() throws IOException {
     site.stop("c");
     Disk.deleteRecursively(site.getSettings("c").storeDirectory());
     site.start("c");
@@ -217,7 +221,8 @@ assertNodesRead("new", "a", "b", "c");
     Files.write(file, bytes);
   }
 
-  private void stopCAndPurgeLogs() {    site.stop("c");
+  private void stopCAndPurgeLogs() {
+    site.stop("c");
     TestSite.waitUntil(() -> {
       writeFiller(1);
       return listLogFiles("a", "log_\\d-\\d+").isEmpty()
@@ -225,9 +230,9 @@ assertNodesRead("new", "a", "b", "c");
           && !listLogFiles("a", "log_\\d+-\\d+").isEmpty();
     });
     site.write("a", PROJECT_ID, "key", "new");
-}
+  }
 
-private void writeOnlyToAAndBThenStop() {
+  private void writeOnlyToAAndBThenStop() {
     site.stop("c");
     site.write("a", PROJECT_ID, "key", "new");
     site.stop("a", "b");

@@ -1,8 +1,5 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.storage.LogPosition;
-import java.util.Comparator;
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -12,13 +9,16 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
+import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,10 +50,12 @@ public final class GroupClient {
   }
 
   /** Returns whether the group has had no leader for longer than the request timeout. */
-public boolean isInOutage() { return outageDeadline.filter(Deadline::isExpired).isPresent(); }
+  public boolean isInOutage() {
+    return outageDeadline.filter(Deadline::isExpired).isPresent();
+  }
 
-/**
-* Returns the status of a leader that a quorum confirmed after this call began, or empty at the
+  /**
+   * Returns the status of a leader that a quorum confirmed after this call began, or empty at the
    * deadline. Its term and commit index are the read index of a linearizable read.
    *
    * <p>A member needs one round trip, because it counts towards the quorum itself. Ratis's own read
@@ -80,17 +82,26 @@ public boolean isInOutage() { return outageDeadline.filter(Deadline::isExpired).
   }
 
   /**
-* Returns the leader, or else a recovered member that has applied more than {@code applied}. A
-* group whose followers all need a snapshot has no leader until one of them has got it.
-*/
-public Optional<MemberStatus> findSnapshotSource(LogPosition applied) {
-Predicate<MemberStatus> isAhead = status -> status.getRecovered() && status.getAppliedIndex() > applied.index() && consensus.acceptsLineage(groupId, status.getLineage());
-return pollForLeader().or(() -> consensus.peers().listExpectedMembers(groupId).stream()
-.flatMap(node -> consensus.tryFetchStatus(node, groupId).stream()).filter(isAhead)
-.max(Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getAppliedIndex)));
-}
+   * Returns the leader, or else a recovered member that has applied more than {@code applied}. A
+   * group whose followers all need a snapshot has no leader until one of them has got it.
+   */
+  public Optional<MemberStatus> findSnapshotSource(LogPosition applied) {
+    Predicate<MemberStatus> isAhead =
+        status ->
+            status.getRecovered()
+                && status.getAppliedIndex() > applied.index()
+                && consensus.acceptsLineage(groupId, status.getLineage());
+    return pollForLeader()
+        .or(() ->
+            consensus.peers().listExpectedMembers(groupId).stream()
+                .flatMap(node -> consensus.tryFetchStatus(node, groupId).stream())
+                .filter(isAhead)
+                .max(
+                    Comparator.comparingLong(MemberStatus::getLastTerm)
+                        .thenComparingLong(MemberStatus::getAppliedIndex)));
+  }
 
-/** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
+  /** Updates {@link #findLeader} in the background, unless heartbeats already keep it current. */
   public void refreshLeader() {
     if ((findLeaderOfLocalMember().isEmpty() || outageDeadline.isPresent())
         && refreshing.compareAndSet(false, true)) {

@@ -1,8 +1,5 @@
 package dev.legate.cluster.raft;
 
-import java.io.Reader;
-import java.nio.file.NoSuchFileException;
-import java.util.Properties;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
@@ -10,10 +7,13 @@ import dev.legate.cluster.DurableFiles;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -80,21 +80,26 @@ public final class GroupDirectory {
 
   /**
    * Makes the member continue from an imported snapshot. An existing member keeps its history,
-* because a snapshot supersedes only entries that it covers or that were never committed.
-*
-* @param members empty if the entries after the snapshot will supply the membership
-*/
-public void continueFromSnapshot(long lineage, List<String> members, LogPosition position) throws IOException {
-if (!exists()) { create(lineage, members, position, false); } else if (!members.isEmpty()) {
-// The entries that changed the membership may be among those that the snapshot replaced.
-for (Path file : Disk.listDirectory(resolveLogDirectory(root, lineage))) {
-if (file.getFileName().toString().startsWith(TERM_FILE + ".")) { Files.delete(file); }
-}
-writeMembers(root, members);
-}
-}
+   * because a snapshot supersedes only entries that it covers or that were never committed.
+   *
+   * @param members empty if the entries after the snapshot will supply the membership
+   */
+  public void continueFromSnapshot(long lineage, List<String> members, LogPosition position)
+      throws IOException {
+    if (!exists()) {
+      create(lineage, members, position, false);
+    } else if (!members.isEmpty()) {
+      // The entries that changed the membership may be among those that the snapshot replaced.
+      for (Path file : Disk.listDirectory(resolveLogDirectory(root, lineage))) {
+        if (file.getFileName().toString().startsWith(TERM_FILE + ".")) {
+          Files.delete(file);
+        }
+      }
+      writeMembers(root, members);
+    }
+  }
 
-public void delete() throws IOException {
+  public void delete() throws IOException {
     Disk.deleteRecursively(temporary);
     if (exists()) {
       DurableFiles.move(root, temporary);
@@ -165,16 +170,22 @@ public void delete() throws IOException {
     DurableFiles.write(root.resolve(HISTORY_MARKER), new byte[0]);
   }
 
-  private static void writeMembers(Path base, List<String> members) throws IOException { DurableFiles.write(base.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8)); }
+  private static void writeMembers(Path base, List<String> members) throws IOException {
+    DurableFiles.write(base.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
+  }
 
-/** Returns -1 if the file is missing. */
-private static long readTerm(Path logDirectory) throws IOException {
-Properties properties = new Properties();
-try (Reader reader = Files.newBufferedReader(logDirectory.resolve(TERM_FILE))) { properties.load(reader); } catch (NoSuchFileException e) { return -1; }
-return Long.parseLong(properties.getProperty("term", "-1"));
-}
+  /** Returns -1 if the file is missing. */
+  private static long readTerm(Path logDirectory) throws IOException {
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(logDirectory.resolve(TERM_FILE))) {
+      properties.load(reader);
+    } catch (NoSuchFileException e) {
+      return -1;
+    }
+    return Long.parseLong(properties.getProperty("term", "-1"));
+  }
 
-private static void writeTerm(Path logDirectory, long term) throws IOException {
+  private static void writeTerm(Path logDirectory, long term) throws IOException {
     DurableFiles.write(
         logDirectory.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }

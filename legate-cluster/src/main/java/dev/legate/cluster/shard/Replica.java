@@ -227,14 +227,26 @@ final class Replica implements AutoCloseable {
   }
 
   private void rebuildFromSnapshot() throws IOException {
-MemberStatus source = client.findSnapshotSource(applier.getAppliedPosition()).orElseThrow(() -> context.createOutageRefusal(shardId));
-logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
-downloads.downloadSnapshot(source, applier);
-// The membership must be at least as new as the snapshot.
-MemberStatus latest = context.consensus().tryFetchStatus(source.getNode(), shardId).filter(status -> status.getLineage() == source.getLineage()).orElseThrow(() -> context.createOutageRefusal(shardId));
-boolean member = latest.getOldMembersCount() == 0 && latest.getMembersList().contains(context.nodeName());
-directory.continueFromSnapshot(source.getLineage(), member ? latest.getMembersList() : List.of(), applier.getAppliedPosition());
-logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
+    MemberStatus source =
+        client
+            .findSnapshotSource(applier.getAppliedPosition())
+            .orElseThrow(() -> context.createOutageRefusal(shardId));
+    logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
+    downloads.downloadSnapshot(source, applier);
+    // The membership must be at least as new as the snapshot.
+    MemberStatus latest =
+        context
+            .consensus()
+            .tryFetchStatus(source.getNode(), shardId)
+            .filter(status -> status.getLineage() == source.getLineage())
+            .orElseThrow(() -> context.createOutageRefusal(shardId));
+    boolean member =
+        latest.getOldMembersCount() == 0 && latest.getMembersList().contains(context.nodeName());
+    directory.continueFromSnapshot(
+        source.getLineage(),
+        member ? latest.getMembersList() : List.of(),
+        applier.getAppliedPosition());
+    logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
   }
 
   private MemberStatus confirmLeader() {

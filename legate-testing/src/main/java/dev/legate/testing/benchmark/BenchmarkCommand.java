@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,
+      ScaleOutBenchmark.class,
     })
 public final class BenchmarkCommand {
   private BenchmarkCommand() {}
