@@ -15,6 +15,7 @@ import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
+import dev.legate.core.stream.EarlyRecords;
 import java.util.function.Consumer;
 
 /**
@@ -69,6 +70,7 @@ public final class ChangeContext {
               ProjectView.LFS_OBJECTS,
               Key.of(change.getLfsObject().getSha256()),
               change.getLfsObject());
+      case EARLY_RECORD -> EarlyRecords.apply(this, change.getEarlyRecord());
       case KIND_NOT_SET ->
           throw new InvariantViolationException(
               "the record has a change of an unknown kind; upgrade this site");

@@ -14,6 +14,7 @@ import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
 final class CommandHandlers {
@@ -37,6 +38,7 @@ final class CommandHandlers {
       case UNPROTECT_PATTERN ->
           Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
       case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));
+      case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->

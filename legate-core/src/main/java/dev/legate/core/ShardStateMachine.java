@@ -4,15 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.lease.Leases;
 import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
@@ -71,6 +73,9 @@ public final class ShardStateMachine {
       case APPLY_RECORD -> {
         return receiveRecord(tables, command);
       }
+      case APPLY_EARLY -> {
+        return receiveEarlyRecords(tables, command);
+      }
       case ACKNOWLEDGE -> {
         Optional<Divergence> divergence =
             Divergence.find(new ProjectView(tables, site), command.getAcknowledge());
@@ -128,7 +133,7 @@ public final class ShardStateMachine {
       return runHandler(
           tables,
           response.setActor(record.getActor()).setObjects(command.getObjects()).build(),
-          context -> Retirement.rescue(context, record));
+          receiver::rescue);
     }
     List<LoggedRecord> records = new ArrayList<>();
     records.add(receiver.apply(command.getObjects()));
@@ -136,6 +141,24 @@ public final class ShardStateMachine {
       records.addAll(runHandler(tables, response.build(), receiver::respond).records());
     }
     return accept(records, command.hasObjects());
+  }
+
+  private Outcome receiveEarlyRecords(MutableTables tables, Command command) {
+    Outcome outcome = writeRecord(tables, command);
+    List<Change> changes =
+        outcome.records().stream()
+            .flatMap(logged -> EarlyRecords.flatten(logged.record()))
+            .flatMap(record -> record.getChangesList().stream())
+            .toList();
+    Command response =
+        Command.newBuilder()
+            .setProjectId(command.getProjectId())
+            .setTimeMillis(command.getTimeMillis())
+            .build();
+    List<LoggedRecord> records = new ArrayList<>(outcome.records());
+    records.addAll(
+        runHandler(tables, response, context -> Leases.answerRecalls(context, changes)).records());
+    return accept(records, outcome.storesObjects());
   }
 
   private Outcome runHandler(

@@ -68,9 +68,15 @@ public interface Federation {
    * project. The call returns, or throws the handler's {@code RefusedException}, after this site
    * has applied all that {@code site} had applied when the handler ended. {@code site} may be this
    * site. A call whose reply is lost is repeated, so the handler must be idempotent.
+   *
+   * @param subjects if any are given, both waits may be limited to the records that these refs,
+   *     scopes and reviews depend on
    */
   <Q extends Message, R extends Message> R call(
-      String site, long projectId, SiteMethod<Q, R> method, Q request);
+      String site, long projectId, SiteMethod<Q, R> method, Q request, String... subjects);
+
+  /** A {@link #call} with no handler: both sites apply each other's records so far. */
+  void synchronize(String site, long projectId, String... subjects);
 
   /** Sets the handler of {@code method}. Every node registers the same methods before it starts. */
   <Q extends Message, R extends Message> void register(

@@ -23,6 +23,8 @@ import java.util.Map;
  * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
  * @param throttleBacklog false drains a backlog without credits, at the expense of live writes; for
  *     comparison only (journal/backlog-drain.md)
+ * @param orderPerRef false makes a forward or a merge wait for the whole backlog of its project;
+ *     for comparison only (journal/order-per-ref.md)
  * @param fixedNumberBlock a positive value replaces adaptive reservations with blocks of this size;
  *     for comparison only (journal/number-reservations.md)
  */
@@ -36,6 +38,7 @@ public record FederationConfig(
     int bulkConnections,
     long outboxLimitBytes,
     boolean throttleBacklog,
+    boolean orderPerRef,
     int fixedNumberBlock,
     Leases leases) {
 
@@ -95,6 +98,7 @@ public record FederationConfig(
         Duration.ofMillis(250),
         4,
         100L << 30,
+        true,
         true,
         0,
         new Leases(

@@ -21,6 +21,7 @@ import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.site.Tasks;
+import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
 import dev.legate.federation.write.CommandRouter;
@@ -61,7 +62,9 @@ public final class FederationNode implements Federation, AutoCloseable {
     streams = new StreamScheduler(site, links, transport, meters);
     new StreamReceiver(site, watcher).registerMethods(transport);
 
-    calls = new SiteCalls(site, transport, streams, watcher);
+    calls =
+        new SiteCalls(
+            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
@@ -171,8 +174,8 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public <Q extends Message, R extends Message> R call(
-      String callee, long projectId, SiteMethod<Q, R> method, Q request) {
-    return calls.call(callee, projectId, method, request);
+      String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
+    return calls.call(callee, projectId, method, request, subjects);
   }
 
   @Override
@@ -181,9 +184,9 @@ public final class FederationNode implements Federation, AutoCloseable {
     calls.register(method, handler);
   }
 
-  /** Returns when this site and {@code otherSite} have applied each other's records so far. */
-  public void synchronize(String otherSite, long projectId) {
-    calls.synchronize(otherSite, projectId);
+  @Override
+  public void synchronize(String otherSite, long projectId, String... subjects) {
+    calls.synchronize(otherSite, projectId, subjects);
   }
 
   public LeaseDefaults leaseDefaults() {

@@ -74,6 +74,15 @@ public final class Leases {
     }
   }
 
+  /** Releases the scopes that {@code changes} recall from this site. */
+  public static void answerRecalls(CommandContext context, List<Change> changes) {
+    for (Change change : changes) {
+      if (change.getLeaseRecalled().getSite().equals(context.site())) {
+        release(context, change.getLeaseRecalled().getScope());
+      }
+    }
+  }
+
   public static void pin(CommandContext context, LeasePin pin) {
     context.requirePrimary("the lease table");
     requireValidScope(context.view(), pin.getScope());

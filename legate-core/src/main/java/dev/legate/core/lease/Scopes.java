@@ -1,8 +1,10 @@
 package dev.legate.core.lease;
 
+import com.google.common.primitives.Ints;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import java.util.List;
+import java.util.Optional;
 
 /** Names of lease scopes: a review, or a subtree of the branch namespace. */
 public final class Scopes {
@@ -15,6 +17,12 @@ public final class Scopes {
 
   public static String ofReview(int number) {
     return REVIEW_PREFIX + number;
+  }
+
+  public static Optional<Integer> parseReviewNumber(String scope) {
+    return isReview(scope)
+        ? Optional.ofNullable(Ints.tryParse(scope.substring(REVIEW_PREFIX.length())))
+        : Optional.empty();
   }
 
   public static String ofSite(String site) {

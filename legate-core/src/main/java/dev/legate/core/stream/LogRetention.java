@@ -41,8 +41,10 @@ public final class LogRetention {
             logged -> logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis(),
             logged -> {
               tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
-              tables.delete(
-                  LogView.POSITIONS_BY_REQUEST_ID, Key.of(logged.record().getRequestId()));
+              EarlyRecords.flatten(logged.record())
+                  .forEach(record ->
+                      tables.delete(
+                          LogView.POSITIONS_BY_REQUEST_ID, Key.of(record.getRequestId())));
             });
     long recordPosition =
         trimStage(

@@ -10,6 +10,7 @@ import dev.legate.core.proto.LogEntry;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
@@ -81,7 +82,11 @@ public final class LogView {
         : tables
             .find(POSITIONS_BY_REQUEST_ID, Key.of(requestId))
             .flatMap(this::find)
-            .map(logged -> logged.record().getResult());
+            .flatMap(logged ->
+                EarlyRecords.flatten(logged.record())
+                    .filter(record -> record.getRequestId().equals(requestId))
+                    .findFirst())
+            .map(ProjectRecord::getResult);
   }
 
   /** Visits the entries from {@code firstPosition} on, until the visitor returns false. */
@@ -113,6 +118,19 @@ public final class LogView {
                 position,
                 logged ->
                     VersionVectors.covers(peerVector, logged.record()) || visitor.test(logged)));
+  }
+
+  /** Like {@link #scanMissing}, from the newest record. */
+  void scanMissingBackward(VersionVector peerVector, Predicate<LoggedRecord> visitor) {
+    streamFirstMissingPositions(peerVector)
+        .min()
+        .ifPresent(position ->
+            scanBackward(
+                Long.MAX_VALUE,
+                logged ->
+                    logged.position() >= position
+                        && (VersionVectors.covers(peerVector, logged.record())
+                            || visitor.test(logged))));
   }
 
   /** Returns whether a peer at {@code peerVector} lacks records that this log has trimmed. */

@@ -69,8 +69,12 @@ public final class LogWriter {
     if (payload.getSerializedSize() > 0) {
       tables.put(LogView.PAYLOADS, Key.of(position), payload);
     }
-    if (!record.getRequestId().isEmpty()) {
-      tables.put(LogView.POSITIONS_BY_REQUEST_ID, Key.of(record.getRequestId()), position);
+    long logicalTime = previous.getLogicalTime();
+    for (ProjectRecord applied : EarlyRecords.flatten(record).toList()) {
+      logicalTime = Math.max(logicalTime, applied.getLogicalTime());
+      if (!applied.getRequestId().isEmpty()) {
+        tables.put(LogView.POSITIONS_BY_REQUEST_ID, Key.of(applied.getRequestId()), position);
+      }
     }
     LogRetention.indexIfOldest(tables, previous, record);
 
@@ -78,7 +82,7 @@ public final class LogWriter {
         previous.toBuilder()
             .setPosition(position)
             .setApplied(VersionVectors.advance(previous.getApplied(), record.getOrigin(), head))
-            .setLogicalTime(Math.max(previous.getLogicalTime(), record.getLogicalTime()));
+            .setLogicalTime(logicalTime);
     List<String> peers = listPeers();
     for (String peer : peers) {
       OutboxState.Builder outbox =

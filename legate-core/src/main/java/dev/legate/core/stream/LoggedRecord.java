@@ -28,6 +28,15 @@ public record LoggedRecord(
     }
   }
 
+  /** Decodes a record that a peer sent. */
+  static ProjectRecord decode(ByteString encoded) {
+    try {
+      return ProjectRecord.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("a peer sent an undecodable record", e);
+    }
+  }
+
   static ByteString computeHash(ByteString encodedRecord) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
   }

@@ -2,7 +2,6 @@ package dev.legate.core.stream;
 
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -19,6 +18,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import java.util.List;
 
 /**
  * Applies one record from a peer. The cursor advances in the same commit as the record's effects,
@@ -30,20 +30,23 @@ public final class RecordReceiver {
   private final ChangeContext context;
   private final ProjectView view;
 
+  /** The record's changes, except those that were applied ahead of the stream. */
+  private final List<Change> changes;
+
   public RecordReceiver(MutableTables tables, String site, ApplyRecord delivery) {
     this.delivery = delivery;
-    try {
-      this.record = ProjectRecord.parseFrom(delivery.getEncodedRecord());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException(
-          "%s sent an undecodable record".formatted(delivery.getSender()), e);
-    }
+    this.record = LoggedRecord.decode(delivery.getEncodedRecord());
     this.context = new ChangeContext(tables, site, record);
     this.view = context.view();
+    this.changes = EarlyRecords.listRemainingChanges(view, record, delivery.getEncodedRecord());
   }
 
   public ProjectRecord record() {
     return record;
+  }
+
+  public void rescue(CommandContext rescue) {
+    Retirement.rescue(rescue, record.toBuilder().clearChanges().addAllChanges(changes).build());
   }
 
   public boolean isDuplicate() {
@@ -76,7 +79,7 @@ public final class RecordReceiver {
         "a record of project %d was sent to project %d",
         record.getProjectId(),
         view.projectId());
-    if (!isSenderAuthorized()) {
+    if (!delivery.getRecovering() && !isAuthorizedSender(view, delivery.getSender(), record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "%s does not accept records of %s from %s"
@@ -113,8 +116,11 @@ public final class RecordReceiver {
         "%s was rolled back: its record %d breaks the hash chain",
         record.getOrigin(),
         record.getSequence());
+    if (changes.size() < record.getChangesCount()) {
+      EarlyRecords.deleteMarker(context.tables(), delivery.getEncodedRecord());
+    }
     try {
-      record.getChangesList().forEach(context::apply);
+      changes.forEach(context::apply);
     } catch (RefusedException e) {
       // The origin has acknowledged the record, so a receiver has no right to refuse it.
       throw new IllegalStateException(e.getMessage(), e);
@@ -136,10 +142,9 @@ public final class RecordReceiver {
 
   /** Answers recalls and close requests in the commit that applies them, so none is forgotten. */
   public void respond(CommandContext response) {
+    Leases.answerRecalls(response, changes);
     for (Change change : record.getChangesList()) {
-      if (change.hasLeaseRecalled() && change.getLeaseRecalled().getSite().equals(view.site())) {
-        Leases.release(response, change.getLeaseRecalled().getScope());
-      } else if (view.isPrimary()
+      if (view.isPrimary()
           && isRelease(change)
           && !change.getLease().getScope().equals(Scopes.ofSite(record.getOrigin()))) {
         Membership.grantRecalledSiteScope(response, change.getLease());
@@ -152,15 +157,10 @@ public final class RecordReceiver {
     return change.hasLease() && change.getLease().getSite().equals(view.state().getPrimary());
   }
 
-  /** The primary takes a replica's records only from that replica, except during a recovery. */
-  private boolean isSenderAuthorized() {
-    if (delivery.getRecovering()) {
-      return true;
-    }
+  /** The primary takes a replica's records only from that replica. */
+  static boolean isAuthorizedSender(ProjectView view, String sender, ProjectRecord record) {
     String primary = view.state().getPrimary();
     return !record.getOrigin().equals(view.site())
-        && delivery
-            .getSender()
-            .equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
+        && sender.equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
   }
 }

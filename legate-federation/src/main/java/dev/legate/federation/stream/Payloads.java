@@ -8,6 +8,7 @@ import dev.legate.storage.ProjectObjects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,20 @@ public final class Payloads {
         .addAllRequiredIds(
             payload.getRequiredIdsList().stream().filter(id -> !missingIds.contains(id)).toList())
         .build();
+  }
+
+  /** Joins the payloads of consecutive records, each of which may build on those before it. */
+  static ObjectPayload merge(List<ObjectPayload> payloads) {
+    ObjectPayload.Builder merged = ObjectPayload.newBuilder();
+    Set<ByteString> knownIds = new HashSet<>();
+    for (ObjectPayload payload : payloads) {
+      payload.getRequiredIdsList().stream().filter(knownIds::add).forEach(merged::addRequiredIds);
+      payload.getObjectsList().stream()
+          .filter(object -> knownIds.add(object.getId()))
+          .forEach(merged::addObjects);
+      merged.addAllFiles(payload.getFilesList());
+    }
+    return merged.build();
   }
 
   static ObjectPayload buildClosure(ProjectObjects objects, Collection<ObjectId> tips) {

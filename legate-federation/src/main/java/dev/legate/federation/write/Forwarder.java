@@ -1,26 +1,32 @@
 package dev.legate.federation.write;
 
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.proto.ForwardResult;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
 import dev.legate.federation.stream.Payloads;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Sends a command to the site that owns what it writes, in one round trip. */
 final class Forwarder {
   static final SiteMethod<Command, ForwardResult> FORWARD =
       new SiteMethod<>("Forward", Command.parser(), ForwardResult.parser());
 
-  /** The first attempt, one with the closure of missing objects, and one after a node failure. */
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  /** Ahead of the backlog, behind it, with the missing objects, and after a node failure. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final LocalSite site;
   private final SiteCalls calls;
@@ -39,28 +45,52 @@ final class Forwarder {
       forwarded.setForwarding(Forwarding.newBuilder().setSite(site.name()));
     }
     OutgoingCall call = calls.openCall(peer, projectId);
+    List<String> subjects = listSubjects(command);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       CallResponse response =
           call.send(
-              calls.createRequest(peer, FORWARD, forwarded.build()),
+              calls.createRequest(peer, FORWARD, forwarded.build(), subjects),
               forwarded.getObjects().getFilesList());
       ForwardResult result = Messages.parse(ForwardResult.parser(), response.getBody());
       if (result.hasAccepted()) {
         call.awaitRecords(selectRecords(result.getAccepted(), response.getApplied()));
         return result.getAccepted();
       }
-      forwarded.setObjects(
-          Payloads.addClosure(
-              site.getObjects(projectId), forwarded.getObjects(), result.getMissing()));
+      if (subjects.isEmpty()) {
+        forwarded.setObjects(
+            Payloads.addClosure(
+                site.getObjects(projectId), forwarded.getObjects(), result.getMissing()));
+      }
+      // The missing objects may be in records that the request overtook.
+      subjects = List.of();
     }
     throw call.toFailure(
         new RefusedException(
             Code.UNAVAILABLE, "%s did not receive the objects; try again".formatted(peer)));
   }
 
-  /** A command that changed nothing was satisfied by some earlier record of the owner. */
+  /** Returns nothing for a command whose effect depends on the whole project. */
+  private static List<String> listSubjects(Command command) {
+    if (command.getReview().getNumber() > 0 && !command.getReview().getEdit().hasTargetBranch()) {
+      return List.of(Scopes.ofReview(command.getReview().getNumber()));
+    }
+    List<RefUpdate> updates = command.getPush().getUpdatesList();
+    return updates.stream().anyMatch(update -> RefNames.isUpload(update.getName()))
+        ? List.of()
+        : updates.stream()
+            .flatMap(update ->
+                update.getReviewUpload().getCreate()
+                    ? Stream.of(
+                        update.getName(),
+                        RefNames.BRANCH_PREFIX + update.getReviewUpload().getTargetBranch())
+                    : Stream.of(update.getName()))
+            .toList();
+  }
+
+  /** Selects the command's own record, unless it wrote none or that record was delivered early. */
   private static VersionVector selectRecords(CommandResult result, VersionVector ownerApplied) {
     return result.getSequence() == 0
+            || result.getSequence() > VersionVectors.getSequence(ownerApplied, result.getSite())
         ? ownerApplied
         : VersionVector.newBuilder()
             .putHeads(

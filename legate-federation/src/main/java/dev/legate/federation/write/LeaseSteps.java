@@ -73,7 +73,7 @@ public final class LeaseSteps {
     }
     // A replica releases in the commit that applies the recall.
     for (String owner : scopesByOwner.keySet()) {
-      calls.synchronize(owner, projectId);
+      calls.synchronize(owner, projectId, scopesByOwner.get(owner).toArray(String[]::new));
     }
   }
 

@@ -16,6 +16,7 @@ import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.site.Tasks;
+import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
 import dev.legate.federation.stream.StreamScheduler;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class OutgoingCall {
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
+  private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
   private final String callee;
   private final long projectId;
@@ -47,12 +49,14 @@ final class OutgoingCall {
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
+      EarlyDelivery earlyDelivery,
       ProjectWatcher watcher,
       String callee,
       long projectId) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
+    this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
     this.callee = callee;
     this.projectId = projectId;
@@ -102,11 +106,17 @@ final class OutgoingCall {
       throw new RefusedException(
           Code.STREAM_FAULT, "the project's replication is stopped: " + log.getStreamFault());
     }
-    CallRequest orderedRequest = request.toBuilder().setAfter(log.getApplied()).build();
+    VersionVector required =
+        earlyDelivery.deliverAhead(
+            projectId, site.topology().getNextHop(callee), log, request.getSubjectsList());
+    CallRequest orderedRequest = request.toBuilder().setAfter(required).build();
+    recordProgress();
     while (!progressDeadline.isExpired()) {
       Route route = transport.openRoute(callee, projectId);
       connected = route.link()::isConnected;
-      streams.expedite(projectId, route.link().peer(), log);
+      if (required.equals(log.getApplied())) {
+        streams.expedite(projectId, route.link().peer(), log);
+      }
       if (trySendFiles(route, files)) {
         Optional<CallResponse> response = trySendRequest(route, orderedRequest);
         if (response.isPresent()) {

@@ -9,6 +9,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.MethodTable;
@@ -19,6 +20,7 @@ import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
 import dev.legate.federation.site.ProjectWatcher;
+import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamScheduler;
 import java.util.List;
 
@@ -41,14 +43,20 @@ public final class SiteCalls {
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
+  private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
-      LocalSite site, SiteTransport transport, StreamScheduler streams, ProjectWatcher watcher) {
+      LocalSite site,
+      SiteTransport transport,
+      StreamScheduler streams,
+      EarlyDelivery earlyDelivery,
+      ProjectWatcher watcher) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
+    this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
@@ -66,28 +74,31 @@ public final class SiteCalls {
   /** See {@link dev.legate.federation.Federation#call}. */
   @CanIgnoreReturnValue
   public <Q extends Message, R extends Message> R call(
-      String callee, long projectId, SiteMethod<Q, R> method, Q request) {
+      String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
     BytesValue body =
-        transport.sendToLocalHolder(projectId, START_CALL, createRequest(callee, method, request));
+        transport.sendToLocalHolder(
+            projectId, START_CALL, createRequest(callee, method, request, List.of(subjects)));
     return Messages.parse(method.responseParser(), body.getValue());
   }
 
   /** Returns when each site has applied what the other had of the project. */
-  public void synchronize(String callee, long projectId) {
-    call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance());
+  public void synchronize(String callee, long projectId, String... subjects) {
+    call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
   }
 
-  CallRequest createRequest(String callee, SiteMethod<?, ?> method, Message request) {
+  CallRequest createRequest(
+      String callee, SiteMethod<?, ?> method, Message request, List<String> subjects) {
     return CallRequest.newBuilder()
         .setMethod(method.name())
         .setBody(request.toByteString())
         .setCaller(site.name())
         .setCallee(callee)
+        .addAllSubjects(subjects)
         .build();
   }
 
   OutgoingCall openCall(String callee, long projectId) {
-    return new OutgoingCall(site, transport, streams, watcher, callee, projectId);
+    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -122,8 +133,12 @@ public final class SiteCalls {
     }
     try {
       LogState log = site.read(projectId, view -> view.log().state());
-      streams.expedite(projectId, sender, log);
-      return response.setApplied(log.getApplied()).build();
+      VersionVector required =
+          earlyDelivery.deliverAhead(projectId, sender, log, request.getSubjectsList());
+      if (required.equals(log.getApplied())) {
+        streams.expedite(projectId, sender, log);
+      }
+      return response.setApplied(required).build();
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }

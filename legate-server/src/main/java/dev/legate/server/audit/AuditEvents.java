@@ -50,7 +50,8 @@ final class AuditEvents {
       case SITE -> Stream.of(describeSite(change.getSite()));
       case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
       case REVIEW -> describeReview(change.getReview());
-      case NUMBERS, LFS_OBJECT, KIND_NOT_SET -> Stream.empty();
+      // An early record is listed when its own stream delivers it.
+      case NUMBERS, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
   }
 

@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.CancelAutoMerge;
@@ -218,7 +219,12 @@ public final class MergeService {
       startHandoff(projectId, plan.request().getReleasedScope(), plan.targetOwner());
     }
     requireAccepted(
-        federation.call(plan.targetOwner(), projectId, MergeExecutor.METHOD, plan.request()));
+        federation.call(
+            plan.targetOwner(),
+            projectId,
+            MergeExecutor.METHOD,
+            plan.request(),
+            Scopes.ofReview(plan.request().getNumber())));
   }
 
   /** Takes only this site's step. {@link Federation#moveLease} would wait a round trip for more. */

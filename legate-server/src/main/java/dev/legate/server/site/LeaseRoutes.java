@@ -139,7 +139,7 @@ final class LeaseRoutes {
       return;
     }
     try {
-      federation.synchronize(site, request.access().projectId());
+      federation.synchronize(site, request.access().projectId(), grant.getScope());
     } catch (RefusedException e) {
       if (result.getSequence() == 0) {
         throw e;

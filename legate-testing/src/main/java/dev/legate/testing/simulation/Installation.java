@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal;
@@ -14,6 +16,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.Dependencies;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.VersionVectors;
@@ -138,6 +141,34 @@ final class Installation {
     }
     return listMissingRecords(sender, getReceived(receiver, sender), 1).stream()
         .anyMatch(logged -> !deliverRecord(sender, receiver, logged).records().isEmpty());
+  }
+
+  static ApplyEarly selectEarlyRecords(
+      SimulatedSite sender, SimulatedSite receiver, String subject) {
+    ApplyEarly.Builder early =
+        ApplyEarly.newBuilder()
+            .setAfter(sender.view().log().getOutbox(receiver.name()).getAcknowledged());
+    Dependencies.select(sender.view(), receiver.name(), List.of(subject))
+        .orElse(List.of())
+        .forEach(logged -> early.addEncodedRecords(logged.encoded()));
+    return early.build();
+  }
+
+  /** Returns whether {@code receiver} applied any record. */
+  @CanIgnoreReturnValue
+  boolean applyEarly(
+      SimulatedSite sender, SimulatedSite receiver, ApplyEarly early, long timeMillis) {
+    return !receiver.isRecovering()
+        && !sender.isRecovering()
+        && !isRetired(receiver)
+        && !execute(
+                receiver,
+                Command.newBuilder()
+                    .setApplyEarly(early)
+                    .setTimeMillis(timeMillis)
+                    .setForwarding(Forwarding.newBuilder().setSite(sender.name())))
+            .records()
+            .isEmpty();
   }
 
   private void installSnapshot(SimulatedSite sender, SimulatedSite receiver) {

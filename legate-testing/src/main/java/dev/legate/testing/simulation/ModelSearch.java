@@ -131,6 +131,19 @@ public final class ModelSearch {
                 installation.deliverNextRecord(
                     installation.getSite(sender), installation.getSite(receiver))));
     for (String name : REF_NAMES) {
+      steps.add(
+          new Step(
+              sender + " sends " + name + " early to " + receiver,
+              1,
+              (installation, _) -> {
+                SimulatedSite source = installation.getSite(sender);
+                SimulatedSite destination = installation.getSite(receiver);
+                return installation.applyEarly(
+                    source,
+                    destination,
+                    Installation.selectEarlyRecords(source, destination, name),
+                    0);
+              }));
       addCommand(
           receiver,
           "hands " + name + " to a forward from " + sender,

@@ -101,7 +101,8 @@ final class Promises {
       for (Change change : record.getChangesList()) {
         if (change.hasRef()) {
           Violation.check(
-              rescued ? isRescued(primary, change.getRef()) : isInHistory(primary, change.getRef()),
+              isInHistory(primary, change.getRef())
+                  || (rescued && isRescued(primary, change.getRef())),
               "P1: version %d of %s is missing at the primary",
               change.getRef().getVersion(),
               change.getRef().getName());

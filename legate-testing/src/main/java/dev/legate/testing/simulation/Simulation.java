@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import com.google.protobuf.ByteString;
+import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
@@ -40,6 +42,7 @@ public final class Simulation {
   private final SimulatedNetwork network;
   private final Workload workload;
   private final HandoffPolicy.Mode handoffMode;
+  private final double earlyProbability;
 
   // What a site keeps only in memory, and so loses in a crash.
   private final List<SimulatedRequest> requests = new ArrayList<>();
@@ -58,6 +61,7 @@ public final class Simulation {
         workload.choose(
             List.of(
                 HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
+    earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
     installation = Installation.create(disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2));
   }
 
@@ -101,7 +105,11 @@ public final class Simulation {
     if (percentile < 46) {
       network.deliverMessage();
     } else if (percentile < 60) {
-      sendRecords(route);
+      if (random.nextDouble() < earlyProbability) {
+        sendEarlyRecords(route);
+      } else {
+        sendRecords(route);
+      }
     } else if (percentile < 65) {
       sendAcknowledgement(route);
     } else if (percentile < 88) {
@@ -177,6 +185,28 @@ public final class Simulation {
                 logged -> installation.deliverRecord(route.sender(), route.receiver(), logged));
             sendAcknowledgement(route.reverse());
           });
+    }
+  }
+
+  /** Sends what one name depends on in two parts, either of which may be lost or delayed. */
+  private void sendEarlyRecords(SimulatedNetwork.Route route) {
+    if (route.sender().isRecovering() || installation.isRetired(route.receiver())) {
+      return;
+    }
+    ApplyEarly whole =
+        Installation.selectEarlyRecords(route.sender(), route.receiver(), workload.chooseSubject());
+    List<ByteString> records = whole.getEncodedRecordsList();
+    List<ByteString> head = records.subList(0, random.nextInt(records.size() + 1));
+    ApplyEarly first = whole.toBuilder().clearEncodedRecords().addAllEncodedRecords(head).build();
+    ApplyEarly second =
+        whole.toBuilder()
+            .clearEncodedRecords()
+            .addAllEncodedPrerequisites(head)
+            .addAllEncodedRecords(records.subList(head.size(), records.size()))
+            .build();
+    for (ApplyEarly part : List.of(first, second)) {
+      network.sendDatagram(
+          route, () -> installation.applyEarly(route.sender(), route.receiver(), part, timeMillis));
     }
   }
 

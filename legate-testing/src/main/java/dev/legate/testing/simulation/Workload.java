@@ -1,6 +1,7 @@
 package dev.legate.testing.simulation;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
@@ -97,6 +98,12 @@ final class Workload {
       case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(30) == 0);
       default -> Commands.createGrant(scope, site);
     };
+  }
+
+  String chooseSubject() {
+    return random.nextInt(4) == 0
+        ? Scopes.ofReview(1 + 20 * random.nextInt(3) + random.nextInt(3))
+        : choose(REF_NAMES);
   }
 
   <T> T choose(List<T> values) {

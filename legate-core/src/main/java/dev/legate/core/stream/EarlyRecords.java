@@ -1,0 +1,102 @@
+package dev.legate.core.stream;
+
+import com.google.protobuf.ByteString;
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.ApplyEarly;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Applies a peer's records ahead of their stream, so that a waiting user does not wait for the rest
+ * of the project's backlog. {@link Dependencies} decides which records may go.
+ *
+ * <p>The receiver embeds them in a record of its own. So its later records still depend only on its
+ * version vector, and relaying, snapshots and recovery need to know nothing of this.
+ */
+public final class EarlyRecords {
+  /** The sequence number, by record hash, of each record that its stream has yet to reach. */
+  private static final Table<Long> APPLIED_EARLY = Table.ofLongs(0x08);
+
+  private EarlyRecords() {}
+
+  public static void handle(CommandContext context, ApplyEarly command) {
+    ProjectView view = context.view();
+    view.log().requireRunning();
+    String sender = context.writerSite();
+    context.requireSite(sender);
+    if (!VersionVectors.covers(view.log().getApplied(), command.getAfter())
+        || !command.getEncodedPrerequisitesList().stream()
+            .allMatch(encoded -> isApplied(view, encoded))) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "%s lacks records that %s took for applied".formatted(view.site(), sender));
+    }
+    for (ByteString encoded : command.getEncodedRecordsList()) {
+      if (isApplied(view, encoded)) {
+        continue;
+      }
+      ProjectRecord record = LoggedRecord.decode(encoded);
+      if (!RecordReceiver.isAuthorizedSender(view, sender, record)
+          || record.getProjectId() != view.projectId()
+          || record.getFormatVersion() > CommandContext.FORMAT_VERSION) {
+        throw new RefusedException(
+            Code.STREAM_GAP,
+            "record %d of %s must arrive in its stream"
+                .formatted(record.getSequence(), record.getOrigin()));
+      }
+      context.emit(Change.newBuilder().setEarlyRecord(encoded));
+    }
+  }
+
+  public static void apply(ChangeContext context, ByteString encoded) {
+    if (isApplied(context.view(), encoded)) {
+      return;
+    }
+    ProjectRecord record = LoggedRecord.decode(encoded);
+    ChangeContext embedded = new ChangeContext(context.tables(), context.view().site(), record);
+    record.getChangesList().stream()
+        .filter(change -> !change.hasNumbers())
+        .forEach(embedded::apply);
+    context.tables().put(APPLIED_EARLY, createKey(encoded), record.getSequence());
+  }
+
+  /** Returns {@code record} and the records embedded in it. */
+  public static Stream<ProjectRecord> flatten(ProjectRecord record) {
+    return Stream.concat(
+        Stream.of(record),
+        record.getChangesList().stream()
+            .filter(Change::hasEarlyRecord)
+            .flatMap(change -> flatten(LoggedRecord.decode(change.getEarlyRecord()))));
+  }
+
+  /** Returns the changes that remain to be applied when a record's stream reaches it. */
+  static List<Change> listRemainingChanges(
+      ProjectView view, ProjectRecord record, ByteString encoded) {
+    return view.tables().find(APPLIED_EARLY, createKey(encoded)).isPresent()
+        ? record.getChangesList().stream().filter(Change::hasNumbers).toList()
+        : record.getChangesList();
+  }
+
+  static void deleteMarker(MutableTables tables, ByteString encoded) {
+    tables.delete(APPLIED_EARLY, createKey(encoded));
+  }
+
+  private static boolean isApplied(ProjectView view, ByteString encoded) {
+    return VersionVectors.covers(view.log().getApplied(), LoggedRecord.decode(encoded))
+        || view.tables().find(APPLIED_EARLY, createKey(encoded)).isPresent();
+  }
+
+  private static Key createKey(ByteString encoded) {
+    return Key.of(HexFormat.of().formatHex(LoggedRecord.computeHash(encoded).toByteArray()));
+  }
+}

@@ -1,0 +1,179 @@
+package dev.legate.federation.stream;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ApplyEarly;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.Dependencies;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Flow;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the records that a waiting user needs ahead of their project's backlog. */
+public final class EarlyDelivery {
+  private static final SiteMethod<Command, CommandResult> APPLY_EARLY =
+      new SiteMethod<>("ApplyEarly", Command.parser(), CommandResult.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(EarlyDelivery.class);
+
+  // A smaller outbox drains in less than the extra round trip.
+  private static final int MIN_BACKLOG_RECORDS = 64;
+  private static final long MIN_BACKLOG_BYTES = 8 << 20;
+
+  // Early records cross the link again in their stream, so a long chain just waits for that.
+  private static final long MAX_TOTAL_BYTES = 32 << 20;
+  private static final int MAX_RECORD_COUNT = 1000;
+  private static final int MAX_PART_BYTES = 1 << 20;
+
+  private record Delivered(StreamKey stream, long position) {}
+
+  private final LocalSite site;
+  private final SiteTransport transport;
+  private final Counter recordCounter;
+
+  /** Only saves bytes: the receiver verifies that it has each record that is not sent again. */
+  private final Cache<Delivered, Boolean> delivered =
+      Caffeine.newBuilder().maximumSize(20_000).expireAfterAccess(Duration.ofMinutes(10)).build();
+
+  public EarlyDelivery(LocalSite site, SiteTransport transport, MeterRegistry meters) {
+    this.site = site;
+    this.transport = transport;
+    this.recordCounter = meters.counter("legate.stream.early.records");
+    transport.register(APPLY_EARLY, SiteTransport.Callers.PEERS, this::receive);
+  }
+
+  /**
+   * Returns what {@code peer} must have applied to be current on {@code subjects}: all of {@code
+   * log}, or only what it has acknowledged if this call delivered the rest that matters.
+   */
+  public VersionVector deliverAhead(
+      long projectId, String peer, LogState log, List<String> subjects) {
+    OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
+    if (subjects.isEmpty()
+        || !site.config().orderPerRef()
+        || (outbox.getPendingRecords() < MIN_BACKLOG_RECORDS
+            && outbox.getPendingBytes() < MIN_BACKLOG_BYTES)) {
+      return log.getApplied();
+    }
+    try (ProjectHandle project = site.cluster().read(projectId)) {
+      Optional<List<LoggedRecord>> records = Dependencies.select(project.view(), peer, subjects);
+      if (records.isPresent()
+          && trySend(project.view(), new StreamKey(projectId, peer), records.get())) {
+        return project.view().log().getOutbox(peer).getAcknowledged();
+      }
+    } catch (RefusedException | OutcomeUnknownException | RpcException e) {
+      logger.debug("Records of project {} wait for their stream to {}", projectId, peer, e);
+    }
+    return log.getApplied();
+  }
+
+  private boolean trySend(ProjectView view, StreamKey key, List<LoggedRecord> records) {
+    ApplyEarly.Builder applied =
+        ApplyEarly.newBuilder().setAfter(view.log().getOutbox(key.peer()).getAcknowledged());
+    Queue<LoggedRecord> unsent = new ArrayDeque<>();
+    for (LoggedRecord logged : records) {
+      if (delivered.getIfPresent(new Delivered(key, logged.position())) == null) {
+        unsent.add(logged);
+      } else {
+        applied.addEncodedPrerequisites(logged.encoded());
+      }
+    }
+    if (records.size() > MAX_RECORD_COUNT
+        || unsent.stream().mapToLong(LoggedRecord::transferBytes).sum() > MAX_TOTAL_BYTES) {
+      return false;
+    }
+    while (!unsent.isEmpty()) {
+      for (LoggedRecord logged : sendPart(view.log(), key, applied.build(), unsent)) {
+        applied.addEncodedPrerequisites(logged.encoded());
+        delivered.put(new Delivered(key, logged.position()), true);
+        recordCounter.increment();
+      }
+    }
+    return true;
+  }
+
+  /** Removes the first records from {@code unsent}, and returns them once the peer has them. */
+  private List<LoggedRecord> sendPart(
+      LogView log, StreamKey key, ApplyEarly applied, Queue<LoggedRecord> unsent) {
+    Command.Builder command = Command.newBuilder().setApplyEarly(applied);
+    List<LoggedRecord> part = new ArrayList<>();
+    List<ObjectPayload> payloads = new ArrayList<>();
+    long byteCount = 0;
+    // A part ends with a file, because the receiver cannot see the objects inside until it is
+    // stored.
+    do {
+      LoggedRecord logged = unsent.remove();
+      part.add(logged);
+      payloads.add(log.getPayload(logged.position()));
+      byteCount += logged.transferBytes();
+      command.getApplyEarlyBuilder().addEncodedRecords(logged.encoded());
+      command.setCatalogVersion(
+          Math.max(command.getCatalogVersion(), logged.record().getCatalogVersion()));
+    } while (!unsent.isEmpty()
+        && byteCount < MAX_PART_BYTES
+        && payloads.getLast().getFilesCount() == 0);
+    command.setObjects(Payloads.merge(payloads));
+
+    Route route = transport.openRoute(key.peer(), key.projectId());
+    Flow flow = new Flow();
+    Tasks.await(
+        FileTransfer.sendAll(
+            site,
+            route,
+            command.getObjects().getFilesList(),
+            chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes)));
+    RefusedException.requireAccepted(route.send(APPLY_EARLY, command.build()));
+    return part;
+  }
+
+  private CommandResult receive(String sender, long projectId, Command received) {
+    site.requireWritable();
+    if (site.catalog().getVersion() < received.getCatalogVersion()) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "catalog version %d has not arrived".formatted(received.getCatalogVersion()));
+    }
+    Command.Builder command =
+        site.newCommand(projectId)
+            .setApplyEarly(received.getApplyEarly())
+            .setForwarding(Forwarding.newBuilder().setSite(sender));
+    try (ProjectHandle project = site.cluster().read(projectId)) {
+      command.setObjects(
+          received.getObjects().toBuilder()
+              .setPruneEpoch(project.view().log().state().getPruneEpoch()));
+      if (Payloads.findMissing(project.objects(), received.getObjects(), Set.of()).isPresent()) {
+        throw new RefusedException(Code.STREAM_GAP, "the records build on objects in the backlog");
+      }
+    }
+    site.cluster().replicateFiles(projectId, received.getObjects());
+    return site.cluster().submit(command.build());
+  }
+}
