@@ -1,10 +1,12 @@
 package dev.legate.cli.local.network;
 
+import static java.net.StandardSocketOptions.SO_KEEPALIVE;
 import static java.net.StandardSocketOptions.TCP_NODELAY;
 import static java.nio.channels.SelectionKey.OP_ACCEPT;
 import static java.nio.channels.SelectionKey.OP_CONNECT;
 import static java.nio.channels.SelectionKey.OP_READ;
 import static java.nio.channels.SelectionKey.OP_WRITE;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class LoadBalancer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LoadBalancer.class);
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int BUFFER_BYTES = 256 * 1024;
 
   private interface EventHandler {
@@ -100,6 +103,8 @@ public final class LoadBalancer implements Closeable {
     while (candidates.hasNext()) {
       try {
         SocketChannel backend = configure(SocketChannel.open());
+        // A backend that loses power closes nothing. Only a probe ends its connections.
+        backend.setOption(SO_KEEPALIVE, true).setOption(TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
         // On loopback, a connection is established at once unless the accept queue is full.
         if (backend.connect(candidates.next()) || backend.finishConnect()) {
           startRelay(client, backend);
