@@ -91,6 +91,11 @@ final class FollowerAppender extends LogAppenderBase {
           signals.drainPermits();
         }
       }
+    } catch (IllegalStateException e) {
+      // Ratis asserts that the term is unchanged, which a concurrent step-down can falsify.
+      if (isRunning()) {
+        throw e;
+      }
     } finally {
       runningAppenders.remove(this);
     }
@@ -187,20 +192,18 @@ final class FollowerAppender extends LogAppenderBase {
     List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
-    AppendEntriesRequestProto request;
-    synchronized (getServer()) {
-      // Under the monitor the term cannot change, so the entries were read in the request's term.
-      if (!isRunning()) {
-        return;
-      }
-      request =
-          getLeaderState()
-              .newAppendEntriesRequestProto(
-                  getFollower(), entries, previous, CallId.getAndIncrement())
-              .toBuilder()
-              .setLeaderCommit(commitIndex)
-              .clearCommitInfos()
-              .build();
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement())
+            .toBuilder()
+            .setLeaderCommit(commitIndex)
+            .clearCommitInfos()
+            .build();
+    // The log is truncated only after a step-down, so the entries were read in the request's term.
+    // Taking Ratis's monitor instead would deadlock with a step-down, which waits for this thread.
+    if (!isRunning()) {
+      return;
     }
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
@@ -224,7 +227,7 @@ final class FollowerAppender extends LogAppenderBase {
         getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       }
       case NOT_LEADER, UNRECOGNIZED -> {
-        onFollowerTerm(reply.getTerm());
+        getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
         throw new IOException("it has reached term " + reply.getTerm());
       }
     }
