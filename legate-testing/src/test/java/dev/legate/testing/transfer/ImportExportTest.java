@@ -14,6 +14,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
@@ -81,6 +82,38 @@ class ImportExportTest {
     JsonNode review = Json.MAPPER.readTree(export.resolve("reviews.json").toFile()).get(0);
     assertThat(review.at("/comments/0/body").asText()).isEqualTo("Grüße");
     assertThat(review.path("revisions")).hasSize(1);
+  }
+
+  @Test
+  void importsFromUrlWithLfsObjectsAndHidesItsCredentials() throws IOException {
+    TestProject original = cluster.createProject(user);
+    String url = cluster.replica().remoteUrl(user, original);
+    StockGit source = StockGit.init(directory.resolve("original"), url);
+    source.run("lfs", "install", "--local");
+    source.commitFile("assets/.gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    source.commitFile("assets/logo.bin", "large content", "Add a logo");
+    source.run("push", "origin", "main");
+    Path list = Files.writeString(directory.resolve("list"), url + " " + user.login() + "/copy");
+    Path workDirectory = directory.resolve("work");
+
+    ProcessResult result =
+        site.runCli(
+                user,
+                "project",
+                "import",
+                "--json",
+                "--list=" + list,
+                "--work-dir=" + workDirectory)
+            .requireSuccess();
+
+    assertThat(result.output()).contains(original.fullName()).doesNotContain(user.token());
+    assertThat(workDirectory).isEmptyDirectory();
+    StockGit copy =
+        StockGit.init(
+            directory.resolve("copy"), site.remoteUrl(user, new TestProject(user.login(), "copy")));
+    copy.run("lfs", "install", "--local");
+    copy.run("pull", "origin", "main");
+    assertThat(copy.directory().resolve("assets/logo.bin")).hasContent("large content");
   }
 
   @Test
