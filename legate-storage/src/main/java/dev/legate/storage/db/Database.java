@@ -87,7 +87,9 @@ public final class Database implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
             .setWriteBufferManager(track(new WriteBufferManager(cacheBytes / 2, cache)))
-            .setMaxTotalWalSize(cacheBytes / 2)
+            // The Raft log replays what a crash takes from the buffer, as after a power loss.
+.setManualWalFlush(true)
+.setMaxTotalWalSize(cacheBytes / 2)
             .setMaxBackgroundJobs(4)
             .setMaxOpenFiles(1024)
             .setBytesPerSync(1 << 20)
@@ -148,7 +150,7 @@ public final class Database implements AutoCloseable {
   /** Makes every finished write durable. */
   public void sync() throws IOException {
     try {
-      run(rocks::syncWal);
+      run(() -> rocks.flushWal(/* sync= */ true));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
@@ -181,6 +183,8 @@ public final class Database implements AutoCloseable {
     return track(new ColumnFamilyOptions())
         .setWriteBufferSize(cacheBytes / 8)
         .setMaxWriteBufferNumber(4)
+// Each push looks up new object IDs and a new request ID, which are absent.
+.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(cache)
