@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import java.util.concurrent.Executors;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
 import io.javalin.Javalin;
@@ -98,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
     javalinConfig.startup.showJavalinBanner = false;
     javalinConfig.startup.showOldJavalinVersionWarning = false;
     javalinConfig.startup.startupWatcherEnabled = false;
-    javalinConfig.concurrency.useVirtualThreads = true;
+    javalinConfig.jetty.threadPool = createThreadPool();
     // Dispatcher replaces Javalin's filters and error pages.
     javalinConfig.requestLifeCycle(DefaultTasks.INSTANCE.getHTTP());
     javalinConfig.http.maxRequestSize = MAX_BUFFERED_BODY_BYTES;
@@ -154,6 +156,15 @@ public final class HttpServer implements AutoCloseable {
             dispatcher.dispatch(route, http);
           });
     }
+  }
+
+  /** Selectors stay on platform threads; a virtual one would wait behind a second poller. */
+  private static QueuedThreadPool createThreadPool() {
+    QueuedThreadPool pool = new QueuedThreadPool();
+    pool.setName("http");
+    pool.setReservedThreads(0);
+    pool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    return pool;
   }
 
   private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
