@@ -1,7 +1,5 @@
 package dev.legate.server.http;
 
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import java.util.concurrent.Executors;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
 import io.javalin.Javalin;
@@ -11,6 +9,7 @@ import io.javalin.http.servlet.DefaultTasks;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -21,6 +20,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a route table over HTTP or HTTPS, with a virtual thread for each request. */

@@ -88,8 +88,8 @@ public final class Database implements AutoCloseable {
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
             .setWriteBufferManager(track(new WriteBufferManager(cacheBytes / 2, cache)))
             // The Raft log replays what a crash takes from the buffer, as after a power loss.
-.setManualWalFlush(true)
-.setMaxTotalWalSize(cacheBytes / 2)
+            .setManualWalFlush(true)
+            .setMaxTotalWalSize(cacheBytes / 2)
             .setMaxBackgroundJobs(4)
             .setMaxOpenFiles(1024)
             .setBytesPerSync(1 << 20)
@@ -183,8 +183,9 @@ public final class Database implements AutoCloseable {
     return track(new ColumnFamilyOptions())
         .setWriteBufferSize(cacheBytes / 8)
         .setMaxWriteBufferNumber(4)
-// Each push looks up new object IDs and a new request ID, which are absent.
-.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02)
+        // Each push looks up new object IDs and a new request ID, which are absent.
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(cache)

@@ -4,10 +4,28 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.client.ProcessResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A range of processors to which processes are confined. */
 public record CoreSet(int first, int count) {
+  /** Returns the lowest processor that this process may use, which taskset(1) can raise. */
+  public static int readFirstAllowedCore() {
+    try {
+      Matcher matcher =
+          Pattern.compile("Cpus_allowed_list:\\s*(\\d+)")
+              .matcher(Files.readString(Path.of("/proc/self/status")));
+      return matcher.find() ? Integer.parseInt(matcher.group(1)) : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Benchmarks need Linux's /proc", e);
+    }
+  }
+
   /** Confines all present and future threads and children of {@code process}. */
   public void confine(ProcessHandle process) {
     ProcessBuilder taskset =

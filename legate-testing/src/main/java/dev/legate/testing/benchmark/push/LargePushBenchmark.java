@@ -44,7 +44,7 @@ public final class LargePushBenchmark implements Callable<Integer> {
       }
       Remote remote = server.createProjects("large", 1).getFirst();
       Dataset dataset = server.createDataset("small", 20, 500);
-      ServerKind.LEGATE.warmUp(dataset, INTERVAL.multipliedBy(3));
+      options.warmUp(ServerKind.LEGATE, server);
       Latencies.Operation smallPush = () -> dataset.drawProject().pushCommit(0);
       System.out.println(
           "Small pushes before: " + OpenLoop.run(SMALL_PUSH_RATE, INTERVAL, smallPush));

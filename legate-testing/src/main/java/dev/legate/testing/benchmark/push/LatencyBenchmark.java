@@ -6,17 +6,14 @@ import dev.legate.cli.local.network.LinkProxy;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
 import dev.legate.testing.benchmark.Latencies;
-import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.server.GitServer;
 import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.server.ServerOptions;
-import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.benchmark.workload.WorkingCopy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,7 +30,7 @@ import picocli.CommandLine.Option;
         "Times a stock git push of one small commit to each server, interleaved, locally and across the 190 ms link.")
 public final class LatencyBenchmark implements Callable<Integer> {
   private static final int FILE_COUNT = 500;
-  private static final int WARM_UP_PROJECT_COUNT = 20;
+
   private static final int WARM_UP_ROUNDS = 20;
   private static final String BRANCH = "refs/heads/" + GitServer.SITE + "/work";
 
@@ -48,12 +45,6 @@ public final class LatencyBenchmark implements Callable<Integer> {
   @Option(names = "--link-pushes", description = "Pushes to each peer across the link.")
   private int linkRoundCount = 50;
 
-  @Option(
-      names = "--warm-up",
-      defaultValue = "60s",
-      description = "Untimed load on other projects.")
-  private Duration warmUp = Duration.ZERO;
-
   private record Target(String name, Remote remote, Latencies latencies) {}
 
   @Override
@@ -62,12 +53,12 @@ public final class LatencyBenchmark implements Callable<Integer> {
     try (Closer closer = Closer.create()) {
       WorkingCopy workingCopy =
           closer.register(WorkingCopy.generate(options.createDirectory("client"), FILE_COUNT));
-      List<GitServer> servers = new ArrayList<>();
+
       List<Target> localTargets = new ArrayList<>();
       List<Target> linkTargets = new ArrayList<>();
       for (ServerKind kind : kinds) {
         GitServer server = closer.register(kind.start(options));
-        servers.add(server);
+        options.warmUp(kind, server);
         Remote remote = server.createProjects("timed", 1).getFirst();
         workingCopy.push(remote, "refs/heads/main");
         localTargets.add(new Target(kind + " local", remote, new Latencies()));
@@ -77,16 +68,7 @@ public final class LatencyBenchmark implements Callable<Integer> {
                 : new Target(
                     kind + " across the link", putBehindLink(remote, closer), new Latencies()));
       }
-      List<Dataset> datasets =
-          servers.stream()
-              .map(server -> server.createDataset("warm-up", WARM_UP_PROJECT_COUNT, FILE_COUNT))
-              .toList();
-      Parallel.map(
-          kinds.size(),
-          index -> {
-            kinds.get(index).warmUp(datasets.get(index), warmUp);
-            return index;
-          });
+
       runRounds(
           workingCopy,
           localTargets.stream()

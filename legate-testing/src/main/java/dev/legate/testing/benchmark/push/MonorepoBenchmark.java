@@ -48,9 +48,10 @@ public final class MonorepoBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     options.confineClients();
     try (LegateServer server = new LegateServer(options)) {
+      options.warmUp(ServerKind.LEGATE, server);
       SyntheticProject monorepo = createMonorepo(server);
       Dataset small = server.createDataset("small", 20, 500);
-      ServerKind.LEGATE.warmUp(small, duration.multipliedBy(2));
+
       for (int round = 0; round < ROUND_COUNT; round++) {
         measurePushes("small", server, small.getProject(10));
         measurePushes("monorepo", server, monorepo);

@@ -1,5 +1,7 @@
 package dev.legate.testing.benchmark.push;
 
+import dev.legate.testing.benchmark.ClosedLoop;
+import dev.legate.testing.benchmark.server.ServerKind;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import dev.legate.cli.client.RestClient;
@@ -30,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,6 +88,7 @@ public final class PeakBenchmark implements Callable<Integer> {
       developers.forEach(developer -> closer.register(developer.workingCopy()));
       List<SiteLoad> loads =
           List.of(new SiteLoad("replica", replica), new SiteLoad("primary", primary));
+      options.warmUp(ServerKind.LEGATE, server);
       for (Disturbance disturbance : phases) {
         System.out.println("Disturbance: " + disturbance);
         ProcessUsage before = ProcessUsage.read(server.listProcesses());
@@ -140,19 +142,8 @@ public final class PeakBenchmark implements Callable<Integer> {
 
   private CompletableFuture<Latencies> startClosedLoop(
       int clientCount, Latencies.Operation operation) {
-    Latencies latencies = new Latencies();
     long endNanos = System.nanoTime() + duration.toNanos();
-    Runnable client =
-        () -> {
-          while (System.nanoTime() - endNanos < 0) {
-            latencies.measure(operation);
-          }
-        };
-    return CompletableFuture.allOf(
-            Stream.generate(() -> CompletableFuture.runAsync(client, Thread.ofPlatform()::start))
-                .limit(clientCount)
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> latencies);
+    return ClosedLoop.start(clientCount, () -> System.nanoTime() - endNanos < 0, operation);
   }
 
   private Developer createDeveloper(Dataset dataset, int projectIndex) throws IOException {

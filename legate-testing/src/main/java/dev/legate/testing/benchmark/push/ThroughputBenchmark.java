@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         "Offers open-loop small pushes at rising rates to each server in turn, and reports the highest with a p99 of at most 100 ms.")
 public final class ThroughputBenchmark implements Callable<Integer> {
   private static final double P99_LIMIT_MILLIS = 100;
-  private static final double SATURATED_P50_MILLIS = 1000;
+  private static final double SATURATED_P99_MILLIS = 2000;
   private static final int MONOREPO_FILE_COUNT = 5000;
 
   @Mixin private final ServerOptions options = new ServerOptions();
@@ -45,12 +45,6 @@ public final class ThroughputBenchmark implements Callable<Integer> {
   @Option(names = "--duration", defaultValue = "20s", description = "Time at each rate.")
   private Duration duration = Duration.ZERO;
 
-  @Option(
-      names = "--warm-up",
-      defaultValue = "60s",
-      description = "Untimed load before the first rate.")
-  private Duration warmUp = Duration.ZERO;
-
   @Option(names = "--projects", description = "Projects, with Zipf-distributed traffic.")
   private int projectCount = 200;
 
@@ -65,7 +59,7 @@ public final class ThroughputBenchmark implements Callable<Integer> {
     for (ServerKind kind : kinds) {
       try (GitServer server = kind.start(options)) {
         Dataset dataset = server.createDataset("project", projectCount, MONOREPO_FILE_COUNT);
-        kind.warmUp(dataset, warmUp);
+        options.warmUp(kind, server);
         int sustainedRate = findSustainedRate(kind, server, dataset);
         Stopwatch verification = Stopwatch.createStarted();
         server.verify(dataset);
@@ -80,24 +74,25 @@ public final class ThroughputBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private int findSustainedRate(ServerKind kind, GitServer server, Dataset dataset) {
+  private int findSustainedRate(ServerKind kind, GitServer server, Dataset dataset)
+      throws IOException {
     int sustainedRate = 0;
     for (int rate : rates) {
-      ProcessUsage before = ProcessUsage.read(server.listProcesses());
+      Duration busyTimeBefore = options.readServerBusyTime();
       Latencies latencies = OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
-      ProcessUsage after = ProcessUsage.read(server.listProcesses());
+      double busyMillis = (double) options.readServerBusyTime().minus(busyTimeBefore).toMillis();
       System.out.printf(
           "%s %d/s: %s cpu=%.2f ms/push rss=%d MiB%n",
           kind,
           rate,
           latencies,
-          after.computeCpuMillisPerOperation(before, latencies.getCount()),
-          after.residentBytes() >> 20);
+          busyMillis / latencies.getCount(),
+          ProcessUsage.read(server.listProcesses()).residentBytes() >> 20);
       plot.add(kind.toString(), rate, latencies.getMillis(99));
       if (latencies.getMillis(99) <= P99_LIMIT_MILLIS) {
         sustainedRate = Math.max(sustainedRate, rate);
 
-      } else if (latencies.getMillis(50) > SATURATED_P50_MILLIS) {
+      } else if (latencies.getMillis(99) > SATURATED_P99_MILLIS) {
         break;
       }
     }

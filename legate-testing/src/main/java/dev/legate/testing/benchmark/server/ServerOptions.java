@@ -3,7 +3,10 @@ package dev.legate.testing.benchmark.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.CoreSet;
+import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Option;
 
 /** Where and on which processors the servers of a benchmark run. */
@@ -45,6 +49,13 @@ public final class ServerOptions {
   @Option(names = "--jvm-option", description = "Adds a JVM option to Legate's nodes.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--warm-up",
+      description =
+          "Untimed pushes for each JVM, so that it compiles. Other servers get 1/200 of them.")
+  private int warmUpPushCount = 25_000;
+
+  private final int firstCore = CoreSet.readFirstAllowedCore();
   private final int machineCoreCount = Runtime.getRuntime().availableProcessors();
 
   /** Moves this process, and so the clients and the emulated link, off the servers' processors. */
@@ -54,7 +65,28 @@ public final class ServerOptions {
         "--cores=%s needs more than twice as many processors, but there are %s",
         coreCount,
         machineCoreCount);
-    new CoreSet(2 * coreCount, machineCoreCount - 2 * coreCount).confine(ProcessHandle.current());
+    new CoreSet(firstCore + 2 * coreCount, machineCoreCount - 2 * coreCount)
+        .confine(ProcessHandle.current());
+  }
+
+  /** Fills the caches of {@code server} and lets it compile, on projects of their own. */
+  public void warmUp(ServerKind kind, GitServer server) {
+    Dataset dataset =
+        server.createDataset("warm-up", /* projectCount= */ 50, /* monorepoFileCount= */ 500);
+    AtomicInteger remainingCount =
+        new AtomicInteger(
+            switch (kind) {
+              case LEGATE -> nodeCount * warmUpPushCount;
+              case FLOOR, JGIT -> warmUpPushCount;
+              case HTTP_BACKEND, GITEA -> warmUpPushCount / 200;
+            });
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    ClosedLoop.start(
+            4 * coreCount,
+            () -> remainingCount.getAndDecrement() > 0,
+            () -> dataset.drawProject().pushCommit(0))
+        .join();
+    System.err.printf("Warmed up %s in %s%n", kind, stopwatch);
   }
 
   public Path createDirectory(String prefix) throws IOException {
@@ -68,7 +100,9 @@ public final class ServerOptions {
    */
   public Duration readServerBusyTime() throws IOException {
     long ticks = 0;
-    for (String line : Files.readAllLines(Path.of("/proc/stat")).subList(1, 1 + coreCount)) {
+    for (String line :
+        Files.readAllLines(Path.of("/proc/stat"))
+            .subList(1 + firstCore, 1 + firstCore + coreCount)) {
       // The user, nice and system columns; see proc_stat(5).
       ticks +=
           Splitter.on(' ').splitToStream(line).skip(1).limit(3).mapToLong(Long::parseLong).sum();
@@ -77,11 +111,11 @@ public final class ServerOptions {
   }
 
   CoreSet getServerCores() {
-    return new CoreSet(0, coreCount);
+    return new CoreSet(firstCore, coreCount);
   }
 
   CoreSet getPrimaryCores() {
-    return new CoreSet(coreCount, coreCount);
+    return new CoreSet(firstCore + coreCount, coreCount);
   }
 
   TestCluster.Builder configureCluster() {
