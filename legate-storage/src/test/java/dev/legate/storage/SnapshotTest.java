@@ -92,6 +92,8 @@ class SnapshotTest extends StoreFixture {
       ObjectId tip = pushEdits("topic", 1);
       tipsByIndex.put(node.shard.getAppliedPosition().index(), tip);
     }
+    // Moves the log from its buffer to the file that is cut below.
+    node.shard.flush();
     Set<Long> recoveredIndexes = new HashSet<>();
     for (int tenths = 2; tenths <= 10; tenths += 2) {
       Path copy = Files.createDirectories(directory.resolve("copy-" + tenths, "database"));

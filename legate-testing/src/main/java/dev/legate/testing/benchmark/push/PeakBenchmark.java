@@ -1,16 +1,16 @@
 package dev.legate.testing.benchmark.push;
 
-import dev.legate.testing.benchmark.ClosedLoop;
-import dev.legate.testing.benchmark.server.ServerKind;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.OpenLoop;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.ProcessUsage;
 import dev.legate.testing.benchmark.server.GitServer;
 import dev.legate.testing.benchmark.server.LegateServer;
+import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.server.ServerOptions;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
