@@ -35,7 +35,7 @@ public final class FlowControl {
 
   private final SendWindow backlog;
   private final SendWindow live;
-  private final RateMeter backlogRate = new RateMeter(Duration.ofSeconds(1));
+  private final RateMeter backlogRate = new RateMeter();
   private long liveWindowBytes;
   private volatile boolean linkQueueing;
   private volatile long creditBytesPerSecond;
@@ -75,8 +75,9 @@ public final class FlowControl {
     return creditBytesPerSecond;
   }
 
+  /** A peak, because replies come in bursts and one slow second must not shrink the credit. */
   long getBacklogBytesPerSecond() {
-    return (long) backlogRate.getPerSecond();
+    return backlogRate.getPeakPerSecond();
   }
 
   void applyCredit(long bytesPerSecond, Duration roundTripTime, Duration baseRoundTripTime) {

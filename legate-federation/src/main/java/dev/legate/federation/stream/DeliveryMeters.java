@@ -8,10 +8,9 @@ import java.time.Duration;
 
 /** Counts what this node delivers to one peer. */
 public final class DeliveryMeters {
-  private static final Duration RATE_WINDOW = Duration.ofSeconds(5);
 
-  private final RateMeter recordRate = new RateMeter(RATE_WINDOW);
-  private final RateMeter byteRate = new RateMeter(RATE_WINDOW);
+  private final RateMeter recordRate = new RateMeter();
+  private final RateMeter byteRate = new RateMeter();
   private final Counter sentBytes;
   private final Counter rollbacks;
   private final Timer deliveryTime;

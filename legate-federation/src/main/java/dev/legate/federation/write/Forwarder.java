@@ -71,6 +71,12 @@ final class Forwarder {
 
   /** Returns nothing for a command whose effect depends on the whole project. */
   private static List<String> listSubjects(Command command) {
+    if (command.hasGrantLease()) {
+      return List.of(command.getGrantLease().getScope());
+    }
+    if (command.hasPinLease()) {
+      return List.of(command.getPinLease().getScope());
+    }
     if (command.getReview().getNumber() > 0 && !command.getReview().getEdit().hasTargetBranch()) {
       return List.of(Scopes.ofReview(command.getReview().getNumber()));
     }

@@ -36,7 +36,7 @@ public final class HandoffLimiter implements RecordListener {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  private record PendingHandoff(long projectId, long sequence, String peer) {}
+  private record PendingHandoff(long projectId, long sequence, String peer, Deadline expiry) {}
 
   private final LocalSite site;
   private final Links links;
@@ -70,7 +70,10 @@ public final class HandoffLimiter implements RecordListener {
         if (!otherSite.isEmpty() && !otherSite.equals(site.name())) {
           pending.add(
               new PendingHandoff(
-                  projectId, record.getSequence(), site.topology().getNextHop(otherSite)));
+                  projectId,
+                  record.getSequence(),
+                  site.topology().getNextHop(otherSite),
+                  Deadline.after(site.config().linkTimeout().multipliedBy(2))));
           if (change.hasLease() && site.cluster().isLeader(shardId)) {
             handoffCounter.increment();
           }
@@ -117,14 +120,13 @@ public final class HandoffLimiter implements RecordListener {
   }
 
   private boolean isFinished(PendingHandoff handoff) {
-    if (!site.cluster().isLocal(handoff.projectId())) {
+    // By the expiry a cut would have been noticed, so the handoff only waits behind a backlog.
+    if (handoff.expiry().isExpired() || !site.cluster().isLocal(handoff.projectId())) {
       return true;
     }
     LogState log = site.readStale(handoff.projectId(), view -> view.log().state());
     OutboxState outbox = log.getOutboxesOrDefault(handoff.peer(), OutboxState.getDefaultInstance());
-    // A stopped project must not use up the handoffs of the others.
     return outbox.getPendingRecords() == 0
-        || !log.getStreamFault().isEmpty()
         || VersionVectors.getSequence(outbox.getAcknowledged(), site.name()) >= handoff.sequence();
   }
 }
