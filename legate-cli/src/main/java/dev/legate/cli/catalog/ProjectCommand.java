@@ -25,7 +25,7 @@ public final class ProjectCommand {
   @Command(name = "list", description = "List the projects that you can read.")
   void listProjects(@Mixin ClientOptions options) {
     options.printTable(
-        options.createClient().getAllPages("/api/v3/repositories"),
+        options.createClient().getAllPages("/api/v3/user/repos"),
         Column.of("PROJECT", "/full_name"),
         Column.of("VISIBILITY", "/visibility"),
         Column.of("ARCHIVED", "/archived"),

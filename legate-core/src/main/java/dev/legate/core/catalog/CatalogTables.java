@@ -53,6 +53,9 @@ final class CatalogTables {
 
   static final Table<Project> DELETED_PROJECTS = Table.ofMessages(0x54, Project.parser());
 
+  /** Keyed by (grantee ID, owner, name), so that a page of a user's projects needs no sort. */
+  static final Table<Project> PROJECTS_BY_GRANTEE = Table.ofMessages(0x55, Project.parser());
+
   private CatalogTables() {}
 
   static Key createNameKey(String name) {
@@ -61,6 +64,12 @@ final class CatalogTables {
 
   static Key createProjectKey(String ownerLogin, String name) {
     return createNameKey(ownerLogin).add(CatalogNames.normalize(name));
+  }
+
+  static Key createGrantedProjectKey(long granteeId, Project project) {
+    return Key.of(granteeId)
+        .add(CatalogNames.normalize(project.getOwnerLogin()))
+        .add(CatalogNames.normalize(project.getName()));
   }
 
   static Key createProjectKey(Project project) {

@@ -216,6 +216,16 @@ public final class CatalogView {
     return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, createNameKey(ownerLogin));
   }
 
+  /** Streams the projects in which a user or a team has a grant. */
+  public Stream<Project> streamGrantedProjects(long granteeId) {
+    Key prefix = Key.of(granteeId);
+    return stream(
+        CatalogTables.PROJECTS_BY_GRANTEE,
+        prefix,
+        prefix,
+        project -> CatalogTables.createGrantedProjectKey(granteeId, project));
+  }
+
   /** Returns the projects that are being archived or deleted. */
   public List<Project> listClosingProjects() {
     return tables.list(CatalogTables.CLOSING_PROJECTS, Key.EMPTY);

@@ -44,9 +44,9 @@ final class CatalogWriter {
     recordRevocations(change);
     listOutdatedRows(change).ifPresent(this::deleteRows);
     if (change.getRemoved()) {
-      deleteRows(listRows(change));
+      deleteRows(listEntityRows(change));
     } else {
-      listRows(change).forEach(row -> row.putInto(context.tables()));
+      listEntityRows(change).forEach(row -> row.putInto(context.tables()));
     }
   }
 
@@ -59,7 +59,7 @@ final class CatalogWriter {
     return switch (change.getEntityCase()) {
       case ACCOUNT -> catalog.findAccount(change.getAccount().getId()).map(CatalogWriter::listRows);
       case TEAM -> catalog.findTeam(change.getTeam().getId()).map(CatalogWriter::listRows);
-      case PROJECT -> catalog.findProject(change.getProject().getId()).map(CatalogWriter::listRows);
+      case PROJECT -> catalog.findProject(change.getProject().getId()).map(this::listProjectRows);
       default -> Optional.empty();
     };
   }
@@ -109,15 +109,15 @@ final class CatalogWriter {
     context.tables().put(CatalogTables.REVOCATIONS, key, revocation);
   }
 
-  private static List<Row<?>> listRows(CatalogChange change) {
+  private List<Row<?>> listEntityRows(CatalogChange change) {
     return switch (change.getEntityCase()) {
       case ACCOUNT -> listRows(change.getAccount());
       case TOKEN -> listRows(change.getToken());
       case SSH_KEY -> listRows(change.getSshKey());
       case TEAM -> listRows(change.getTeam());
       case MEMBERSHIP -> listRows(change.getMembership());
-      case PROJECT -> listRows(change.getProject());
-      case GRANT -> listRows(change.getGrant());
+      case PROJECT -> listProjectRows(change.getProject());
+      case GRANT -> listGrantRows(change.getGrant());
       case ENTITY_NOT_SET ->
           throw new InvariantViolationException(
               "unknown kind of catalog entity; upgrade this site");
@@ -173,7 +173,7 @@ final class CatalogWriter {
         new Row<>(CatalogTables.MEMBERSHIPS_BY_GROUP, groupKey, member));
   }
 
-  private static List<Row<?>> listRows(Project project) {
+  private List<Row<?>> listProjectRows(Project project) {
     Lifecycle lifecycle = project.getLifecycle();
     List<Row<?>> rows = new ArrayList<>();
     rows.add(new Row<>(CatalogTables.PROJECTS, Key.of(project.getId()), project));
@@ -183,6 +183,9 @@ final class CatalogWriter {
     }
     Key nameKey = createProjectKey(project);
     rows.add(new Row<>(CatalogTables.PROJECTS_BY_NAME, nameKey, project));
+    catalog
+        .listGrantsInProject(project.getId())
+        .forEach(grant -> rows.add(createGrantedProjectRow(grant, project)));
     if (project.getVisibility() == Project.Visibility.INTERNAL) {
       rows.add(new Row<>(CatalogTables.INTERNAL_PROJECTS_BY_NAME, nameKey, project));
     }
@@ -192,10 +195,18 @@ final class CatalogWriter {
     return rows;
   }
 
-  private static List<Row<?>> listRows(Grant grant) {
+  private static Row<Project> createGrantedProjectRow(Grant grant, Project project) {
+    return new Row<>(
+        CatalogTables.PROJECTS_BY_GRANTEE,
+        CatalogTables.createGrantedProjectKey(grant.getGranteeId(), project),
+        project);
+  }
+
+  private List<Row<?>> listGrantRows(Grant grant) {
     long projectId = grant.getProjectId();
     long granteeId = grant.getGranteeId();
     return List.of(
+        createGrantedProjectRow(grant, catalog.requireProject(projectId)),
         new Row<>(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId), grant),
         new Row<>(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId).add(projectId), grant));
   }

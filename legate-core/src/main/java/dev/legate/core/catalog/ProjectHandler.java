@@ -77,6 +77,10 @@ final class ProjectHandler {
 
   void putGrant(Grant grant) {
     Project project = catalog.requireProject(grant.getProjectId());
+    if (project.getLifecycle() == Lifecycle.DELETED) {
+      throw new RefusedException(
+          Code.NOT_FOUND, "project %d is deleted".formatted(project.getId()));
+    }
     Optional<Team> team = catalog.findTeam(grant.getGranteeId());
     if (team.isEmpty()) {
       catalog.requireAccount(grant.getGranteeId(), Account.Type.USER);

@@ -135,6 +135,33 @@ class CatalogStateMachineTest {
   }
 
   @Test
+  void listsGrantedProjectsByCurrentNameUntilDeletion() {
+    long userId = createUser("bob");
+    long renamedId = createProject(adminId, "a");
+    for (long projectId : List.of(renamedId, createProject(adminId, "b"))) {
+      execute(
+          CatalogCommand.newBuilder()
+              .setPutGrant(
+                  Grant.newBuilder()
+                      .setProjectId(projectId)
+                      .setGranteeId(userId)
+                      .setRole(Grant.Role.READ)));
+    }
+
+    updateProject(
+        UpdateProject.newBuilder()
+            .setId(renamedId)
+            .setName("c")
+            .setLifecycle(Project.Lifecycle.DELETING));
+    assertThat(catalog.streamGrantedProjects(userId).map(Project::getName))
+        .containsExactly("b", "c");
+
+    updateProject(
+        UpdateProject.newBuilder().setId(renamedId).setLifecycle(Project.Lifecycle.DELETED));
+    assertThat(catalog.streamGrantedProjects(userId).map(Project::getName)).containsExactly("b");
+  }
+
+  @Test
   void keepsSuccessorThatReusesNameOfDeletedProject() {
     UpdateProject.Builder update =
         UpdateProject.newBuilder().setId(createProject(adminId, "tools"));

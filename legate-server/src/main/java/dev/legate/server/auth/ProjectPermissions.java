@@ -83,10 +83,10 @@ public final class ProjectPermissions {
             .map(catalog::streamInternalProjects)
             .orElseGet(catalog::streamInternalProjects));
     sources.add(catalog.streamProjects(principal.login()));
-    sources.add(streamGrantedProjects(principal.id()));
+    sources.add(catalog.streamGrantedProjects(principal.id()));
     for (Membership membership : memberships) {
       if (membership.getTeamId() != 0) {
-        sources.add(streamGrantedProjects(membership.getTeamId()));
+        sources.add(catalog.streamGrantedProjects(membership.getTeamId()));
       } else if (getOrganizationPermission(membership) != Permission.NONE) {
         sources.add(
             catalog.streamProjects(
@@ -98,14 +98,6 @@ public final class ProjectPermissions {
     return Streams.stream(Iterators.mergeSorted(iterators, CatalogNames.PROJECT_ORDER))
         .filter(project -> owner.isEmpty() || project.getOwnerId() == owner.get().getId())
         .filter(project -> seenIds.add(project.getId()));
-  }
-
-  /** Streams the projects in which a user or a team has a grant, by owner and name. */
-  public Stream<Project> streamGrantedProjects(long granteeId) {
-    return catalog.listGrantsTo(granteeId).stream()
-        .map(grant -> catalog.requireProject(grant.getProjectId()))
-        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED)
-        .sorted(CatalogNames.PROJECT_ORDER);
   }
 
   /** Streams the users who have access through ownership, a grant, a team or the organization. */

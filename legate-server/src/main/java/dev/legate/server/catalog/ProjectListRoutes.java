@@ -3,17 +3,15 @@ package dev.legate.server.catalog;
 import static dev.legate.server.http.AccessRule.AUTHENTICATED;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
-import dev.legate.server.auth.Permission;
-import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.PageRequest;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,13 +43,19 @@ final class ProjectListRoutes {
   }
 
   private void listById(RequestContext request) {
-    CatalogView view = catalog.syncView();
-    ProjectPermissions permissions = new ProjectPermissions(view);
+    long sinceId = QueryParameters.readSince(request);
+    // Sorting what a user can read is far cheaper than checking the permission in every project.
     respondProjects(
         request,
-        view.streamProjectsById(QueryParameters.readSince(request))
-            .filter(project ->
-                permissions.getPermission(request.principal(), project) != Permission.NONE));
+        request.principal().isSiteAdmin()
+            ? catalog
+                .syncView()
+                .streamProjectsById(sinceId)
+                .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED)
+            : projects
+                .streamProjects(request.principal())
+                .filter(project -> project.getId() > sinceId)
+                .sorted(Comparator.comparingLong(Project::getId)));
   }
 
   private void searchProjects(RequestContext request) {

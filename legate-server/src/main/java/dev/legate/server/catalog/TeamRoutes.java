@@ -146,7 +146,8 @@ final class TeamRoutes {
     Team team = getTeam(request);
     ProjectPermissions permissions = new ProjectPermissions(catalog.view());
     request.respondPage(
-        permissions
+        catalog
+            .view()
             .streamGrantedProjects(team.getId())
             .filter(project ->
                 permissions.getPermission(request.principal(), project) != Permission.NONE),
