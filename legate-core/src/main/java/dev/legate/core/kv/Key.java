@@ -57,6 +57,10 @@ public final class Key {
     return Arrays.hashCode(encoded);
   }
 
+  boolean isEmpty() {
+    return encoded.length == 0;
+  }
+
   byte[] getEncoded() {
     return encoded;
   }

@@ -24,7 +24,7 @@ public final class MutableTables extends Tables {
   @Override
   @SuppressWarnings("unchecked") // A Table<V> maps only to an Optional<V>.
   public <V> Optional<V> find(Table<V> table, Key key) {
-    if (key != Key.EMPTY) {
+    if (!key.isEmpty()) {
       return super.find(table, key);
     }
     return (Optional<V>) decodedSingletons.computeIfAbsent(table, _ -> super.find(table, key));
@@ -32,7 +32,7 @@ public final class MutableTables extends Tables {
 
   public <V> void put(Table<V> table, Key key, V value) {
     buffer.put(table.encodeKey(projectId(), key), table.encodeValue(value));
-    if (key == Key.EMPTY) {
+    if (key.isEmpty()) {
       decodedSingletons.put(table, Optional.of(value));
     }
   }

@@ -39,6 +39,12 @@ final class PushMessages {
         "It will be delivered automatically; there is no need to push again.");
   }
 
+  List<String> describeUrgentDelivery(boolean delivered) {
+    return List.of(
+        (delivered ? "Push delivered to %s." : "Push saved, but not yet confirmed by %s.")
+            .formatted(federation.primary()));
+  }
+
   /** Returns a command that works in spite of {@code refusal}, or nothing if there is none. */
   List<String> suggestAlternative(ProjectView view, RefUpdate update, Refusal refusal) {
     if (refusal.getCode() == Refusal.Code.MIXED_OWNERS) {

@@ -4,6 +4,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
@@ -23,6 +24,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -37,6 +39,9 @@ public final class PushService {
 
   /** Git reads the response only after it has sent its whole pack, even a refused one. */
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Sends the push ahead of any backlog, and answers once the primary has it. */
+  private static final String URGENT_OPTION = "urgent";
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -235,10 +240,30 @@ public final class PushService {
     public void onAccepted(List<RefUpdate> updates, CommandResult result) {
       updates.forEach(update -> report.accept(update.getName()));
       report.addParagraph(messages.describeAcceptance(result));
+      if (request.options().contains(URGENT_OPTION)
+          && !result.getSite().equals(federation.primary())) {
+        report.addParagraph(messages.describeUrgentDelivery(tryDeliverToPrimary(updates, result)));
+      }
       if (result.getReviewsCount() > 0) {
         report.addParagraph(
             ReviewUploads.describeResults(
                 result.getReviewsList(), baseUrl + "/" + access.fullName()));
+      }
+    }
+
+    private boolean tryDeliverToPrimary(List<RefUpdate> updates, CommandResult result) {
+      String[] subjects =
+          Stream.concat(
+                  updates.stream().map(RefUpdate::getName),
+                  result.getReviewsList().stream()
+                      .map(review -> Scopes.ofReview(review.getNumber())))
+              .toArray(String[]::new);
+      try {
+        federation.synchronize(federation.primary(), access.projectId(), subjects);
+        return true;
+      } catch (RefusedException | OutcomeUnknownException e) {
+        // The push is already accepted, and its stream will deliver it.
+        return false;
       }
     }
 

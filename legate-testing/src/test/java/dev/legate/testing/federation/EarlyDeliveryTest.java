@@ -62,12 +62,13 @@ class EarlyDeliveryTest {
         .put(project.apiPath("/pulls/%d/merge".formatted(firstNumber)), Map.of());
     assertThat(bangalore.listRemoteRefs("origin").get("refs/heads/main"))
         .isEqualTo(frankfurt.listRemoteRefs("origin").get("refs/heads/main"));
-    cluster
-        .primary()
-        .api(lena)
-        .post(
-            project.legateApiPath("/leases/recall"),
-            Map.of("scope", "refs/heads/bangalore/second"));
+    bangalore.run("switch", "--detach", "origin/bangalore/second");
+    bangalore.run("commit", "--amend", "--message=Reworded");
+    assertThat(
+            bangalore
+                .run("push", "--force", "-o", "urgent", "origin", "HEAD:bangalore/second")
+                .output())
+        .contains("delivered to frankfurt");
     cluster
         .primary()
         .api(lena)
