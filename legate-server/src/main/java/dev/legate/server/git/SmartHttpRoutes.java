@@ -59,6 +59,9 @@ final class SmartHttpRoutes {
     if (service.equals(UPLOAD_PACK)) {
       fetches.advertise(request.access(), version, /* stateless= */ true, output);
     } else {
+      // If a reused connection breaks, libcurl silently repeats the POST, and Git would report the
+      // repeat's refusal for a push that took effect. It never repeats on a new connection.
+      request.http().header("Connection", "close");
       pushes.advertise(request.access(), output);
     }
   }

@@ -130,7 +130,9 @@ final class ProxyReceiver {
           .headers()
           .map()
           .forEach((name, values) -> {
-            if (!NodeProxy.CONNECTION_HEADERS.contains(name)) {
+            // A handler that closes its connection means the client's.
+            if (!NodeProxy.CONNECTION_HEADERS.contains(name)
+                || name.equalsIgnoreCase("Connection")) {
               values.forEach(
                   value -> head.addHeaders(ProxyHeader.newBuilder().setName(name).setValue(value)));
             }

@@ -43,7 +43,14 @@ class NodeLifecycleTest {
 
     for (TestNode node : cluster.nodes()) {
       String commitId = git.commitFile("a 100%.bin", createRandomBytes(2 << 20), "Replace a file");
-      git.run("push", node.remoteUrl(user, project), "main");
+      String trace =
+          git.withEnvironment("GIT_CURL_VERBOSE", "1")
+              .run("push", node.remoteUrl(user, project), "main")
+              .stderr();
+
+      assertThat(trace)
+          .as("the POST starts a connection, so libcurl cannot repeat it")
+          .containsPattern("(?s)Connection: close.*POST /");
 
       assertThat(
               StockGit.clone(directory.resolve(node.name()), node.remoteUrl(user, project))

@@ -6,8 +6,9 @@ import com.google.common.primitives.Bytes;
 import dev.legate.testing.client.RefCommand;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Base64;
@@ -17,10 +18,15 @@ import org.eclipse.jgit.transport.PacketLineOut;
  * Costs a server what a stock {@code git push} does, without the client's processes: a new
  * connection, the 401 challenge, the advertisement and the POST.
  */
-final class PushExchange {
+final class PushExchange implements Closeable {
   private static final int TIMEOUT_MILLIS = 60_000;
 
-  private PushExchange() {}
+  private final URI url;
+  private Socket socket = new Socket();
+
+  private PushExchange(URI url) {
+    this.url = url;
+  }
 
   /** Throws unless the server advertises the command's old ID and acknowledges the new one. */
   static void run(Remote remote, RefCommand command, byte[] pack) throws IOException {
@@ -42,18 +48,11 @@ final class PushExchange {
             + "Content-Type: application/x-git-receive-pack-request\r\nContent-Length: "
             + body.length
             + "\r\n";
-    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      // One machine would run out of ports if thousands of connections a second went to TIME_WAIT.
-      socket.setSoLinger(true, 0);
-      InputStream input = new BufferedInputStream(socket.getInputStream());
-      send(socket, get, new byte[0]);
-      expect(input, 401, "");
-      send(socket, get + authorization, new byte[0]);
-      expect(input, 200, command.oldId().name() + " " + command.ref());
-      send(socket, post, body);
-      expect(input, 200, "ok " + command.ref());
+    try (PushExchange exchange = new PushExchange(url)) {
+      exchange.send(get, new byte[0], 401, "");
+      exchange.send(
+          get + authorization, new byte[0], 200, command.oldId().name() + " " + command.ref());
+      exchange.send(post, body, 200, "ok " + command.ref());
     }
   }
 
@@ -72,12 +71,25 @@ final class PushExchange {
     return body.toByteArray();
   }
 
-  private static void send(Socket socket, String head, byte[] body) throws IOException {
-    socket.getOutputStream().write(Bytes.concat((head + "\r\n").getBytes(UTF_8), body));
+  @Override
+  public void close() throws IOException {
+    socket.close();
   }
 
-  private static void expect(InputStream input, int status, String text) throws IOException {
-    HttpMessage response = HttpMessage.read(input);
+  private void send(String head, byte[] body, int status, String text) throws IOException {
+    if (!socket.isConnected()) {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      // One machine would run out of ports if thousands of connections a second went to TIME_WAIT.
+      socket.setSoLinger(true, 0);
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+    }
+    socket.getOutputStream().write(Bytes.concat((head + "\r\n").getBytes(UTF_8), body));
+    HttpMessage response = HttpMessage.read(new BufferedInputStream(socket.getInputStream()));
+    if ("close".equals(response.headers().get("connection"))) {
+      socket.close();
+      socket = new Socket();
+    }
     if (!response.startLine().startsWith("HTTP/1.1 " + status) || !response.body().contains(text)) {
       throw new IOException(
           "Expected status %d with \"%s\", received %s: %.300s"
