@@ -37,6 +37,7 @@ public final class FlowControl {
   private final SendWindow live;
   private final RateMeter backlogRate = new RateMeter();
   private long liveWindowBytes;
+  private Duration baseRoundTripTime = MAX_TIME_IN_FLIGHT;
   private volatile boolean linkQueueing;
   private volatile long creditBytesPerSecond;
 
@@ -80,7 +81,12 @@ public final class FlowControl {
     return backlogRate.getPeakPerSecond();
   }
 
-  void applyCredit(long bytesPerSecond, Duration roundTripTime, Duration baseRoundTripTime) {
+  synchronized void applyCredit(long bytesPerSecond, Duration roundTripTime) {
+    // The base rises only while this node sends too little to cause a queue: the route has changed.
+    boolean idle = getBacklogBytesPerSecond() == 0 && live.getInFlightBytes() < minWindowBytes;
+    if (idle || roundTripTime.compareTo(baseRoundTripTime) < 0) {
+      baseRoundTripTime = roundTripTime;
+    }
     linkQueueing = roundTripTime.minus(baseRoundTripTime).compareTo(MAX_LINK_QUEUEING_DELAY) > 0;
     this.creditBytesPerSecond = bytesPerSecond;
     if (throttleBacklog) {

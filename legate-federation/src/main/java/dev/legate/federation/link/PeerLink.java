@@ -3,7 +3,6 @@ package dev.legate.federation.link;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.concurrent.Deadline;
@@ -18,12 +17,10 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -42,9 +39,6 @@ public final class PeerLink {
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_CACHED_ROUTE_COUNT = 50_000;
 
-  /** Several minutes of heartbeats: longer than most queues last, shorter than a route change. */
-  private static final int ROUND_TRIP_SAMPLE_COUNT = 2000;
-
   private final LocalSite site;
   private final String peer;
   private final Map<String, String> addresses;
@@ -52,7 +46,7 @@ public final class PeerLink {
   private final FlowControl flowControl;
   private final Cache<Long, String> holdersByProject =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ROUTE_COUNT).build();
-  private final Queue<Duration> roundTripTimes = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
+
   private final CountDownLatch firstContact = new CountDownLatch(1);
   private final Deadline firstContactDeadline;
   private Instant lastContactTime;
@@ -194,16 +188,13 @@ public final class PeerLink {
 
   private synchronized void recordContact(Contact contact) {
     lastContactTime = site.clock().instant();
-    roundTripTimes.add(contact.roundTripTime());
+
     double credit =
         streamContacts()
             .mapToLong(last -> last.reply().getCreditBytesPerSecond())
             .average()
             .orElse((double) contact.reply().getCreditBytesPerSecond());
-    flowControl.applyCredit(
-        (long) credit,
-        findRoundTripTime().orElse(contact.roundTripTime()),
-        Collections.min(roundTripTimes));
+    flowControl.applyCredit((long) credit, findRoundTripTime().orElse(contact.roundTripTime()));
   }
 
   private synchronized void updateState() {

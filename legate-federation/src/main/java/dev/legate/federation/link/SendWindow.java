@@ -42,13 +42,17 @@ public final class SendWindow {
   private final Map<Flow, Waiter> waitersByFlow = new HashMap<>();
   private long bytesPerSecond;
   private long windowBytes;
-  private long inFlightBytes;
+  private final AtomicLong inFlightBytes = new AtomicLong();
   private long nextTicket;
   private long nextSendNanos = System.nanoTime();
 
   SendWindow(long bytesPerSecond, long windowBytes) {
     this.bytesPerSecond = bytesPerSecond;
     this.windowBytes = windowBytes;
+  }
+
+  long getInFlightBytes() {
+    return inFlightBytes.get();
   }
 
   void setLimits(long bytesPerSecond, long windowBytes) {
@@ -82,7 +86,7 @@ public final class SendWindow {
       while (true) {
         long delayNanos = nextSendNanos - System.nanoTime();
         // A request larger than the window goes alone.
-        boolean fits = inFlightBytes == 0 || byteCount <= windowBytes - inFlightBytes;
+        boolean fits = getInFlightBytes() == 0 || byteCount <= windowBytes - getInFlightBytes();
         if (!queue.first().flow().equals(flow) || !fits) {
           turn.await();
         } else if (delayNanos > 0) {
@@ -105,9 +109,9 @@ public final class SendWindow {
     long earliestNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(20);
     nextSendNanos =
         Math.max(nextSendNanos, earliestNanos) + (long) (byteCount * 1e9 / bytesPerSecond);
-    inFlightBytes += byteCount;
+    inFlightBytes.addAndGet(byteCount);
     flow.sentBytes.addAndGet(byteCount);
-    return () -> update(() -> inFlightBytes -= byteCount);
+    return () -> update(() -> inFlightBytes.addAndGet(-byteCount));
   }
 
   private void enqueue(Flow flow, Condition turn) {
