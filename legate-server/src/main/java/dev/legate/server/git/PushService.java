@@ -80,7 +80,7 @@ public final class PushService {
   }
 
   /**
-   * Reads a push and writes its report. Does not flush.
+   * Reads a push and writes its report, which the caller must flush.
    *
    * @param baseUrl the site's URL, for links to reviews
    * @throws RefusedException if the request is too malformed for a report
@@ -106,7 +106,7 @@ public final class PushService {
           input,
           project ->
               new Receiver(access, requestId, baseUrl, request, project, report)
-                  .receive(transfer, input));
+                  .receive(transfer, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       if (!request.listTips().isEmpty()) {
@@ -186,7 +186,8 @@ public final class PushService {
       this.report = report;
     }
 
-    void receive(AdmissionControl.Transfer transfer, InputStream pack) throws IOException {
+    void receive(AdmissionControl.Transfer transfer, InputStream pack, OutputStream output)
+        throws IOException {
       List<ObjectId> tips = request.listTips();
       try (Quarantine quarantine =
           tips.isEmpty() ? null : project.objects().ingest(transfer.meter(pack), tips)) {
@@ -204,6 +205,8 @@ public final class PushService {
           template.setObjects(quarantine.payload());
         }
         transfer.releaseProcessor();
+        // No HTTP proxy repeats a request once its response has begun.
+        output.flush();
         new PushOperation(federation::execute, project, template.build(), request.isAtomic(), this)
             .submitAll(updates);
       }

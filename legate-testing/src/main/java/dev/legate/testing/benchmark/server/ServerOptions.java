@@ -124,7 +124,7 @@ public final class ServerOptions {
             .productionJvm()
             .nodesPerSite(nodeCount)
             .parentDirectory(directory)
-            .jvmOptions("-XX:ActiveProcessorCount=" + coreCount)
+            .jvmOptions("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / nodeCount))
             .jvmOptions(jvmOptions.toArray(String[]::new));
     configOverrides.forEach(builder::config);
     return builder;
