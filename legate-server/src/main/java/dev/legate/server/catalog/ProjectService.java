@@ -210,7 +210,10 @@ public final class ProjectService {
     return owner;
   }
 
-  private static void checkBranchName(String branch) {
+  private void checkBranchName(String branch) {
+    if (federation.sites().contains(branch)) {
+      throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
+    }
     if (!Repository.isValidRefName(RefNames.BRANCH_PREFIX + branch)) {
       throw new RefusedException(
           Code.INVALID, "default_branch is not a valid branch name: " + branch);

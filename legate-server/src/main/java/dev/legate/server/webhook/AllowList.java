@@ -16,6 +16,7 @@ import java.util.List;
  */
 final class AllowList {
   private static final int MAX_URL_LENGTH = 2000;
+  private static final int MAX_PORT = 65535;
 
   private final List<HostAndPort> entries;
 
@@ -64,6 +65,7 @@ final class AllowList {
       URI uri = new URI(url);
       if (url.length() > MAX_URL_LENGTH
           || uri.getHost() == null
+          || uri.getPort() > MAX_PORT
           || uri.getUserInfo() != null
           || !nullToEmpty(uri.getScheme()).matches("(?i)https?")) {
         throw malformed;

@@ -27,6 +27,7 @@ class AllowListTest {
         "https://ci.example.com.invalid/",
         "https://ci.example.com@host.invalid/",
         "https://otherbots.example.com/",
+        "http://a.bots.example.com:99999/",
         "ftp://a.bots.example.com/"
       })
   void refusesOtherDestination(String url) {

@@ -11,6 +11,7 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver.Received;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
@@ -112,6 +113,25 @@ class WebhookTest {
         .untilAsserted(() ->
             assertThat(replica.get(hookPath + "/deliveries").findValuesAsText("status"))
                 .containsExactly("OK", "OK", "OK"));
+  }
+
+  @Test
+  void deliversEveryPushInOrderWhileEachNodeIsKilledInTurn() {
+    createHook(replica, receiver, "push");
+    List<TestNode> nodes = cluster.replica().nodes();
+    List<String> commitIds = new ArrayList<>();
+    for (TestNode node : nodes) {
+      for (int index = 0; index < 6; index++) {
+        commitIds.add(git.commitFile("a.txt", node.name() + index, "Change a"));
+        git.run("push", cluster.primary().remoteUrl(owner, project), "main");
+        if (index == 2) {
+          cluster.process(node).kill();
+        }
+      }
+      cluster.recoverFromFaults();
+    }
+
+    assertThat(listHeads(receiver.awaitDeliveries(200, commitIds.size()))).isEqualTo(commitIds);
   }
 
   @Test
