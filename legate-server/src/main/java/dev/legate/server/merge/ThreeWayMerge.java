@@ -3,6 +3,7 @@ package dev.legate.server.merge;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.review.TreeEditor;
 import dev.legate.server.review.TreeEditor.Entry;
@@ -169,7 +170,7 @@ final class ThreeWayMerge {
       texts.add(new RawText(content));
     }
     MergeResult<RawText> merge =
-        new MergeAlgorithm()
+        new MergeAlgorithm(new BoundedDiff())
             .merge(
                 RawTextComparator.DEFAULT,
                 texts.get(BASE_INDEX),

@@ -56,7 +56,7 @@ final class ReviewBenchmark implements Callable<Integer> {
       Run run = new Run(cluster);
       run.createReviews();
       cluster.setRoundTripTime(ROUND_TRIP_TIME);
-      boolean failed = false;
+
       for (int round = 1; round <= roundCount; round++) {
         for (int index = 0; index < sampleCount; index++) {
           run.timeMerges();
@@ -66,10 +66,12 @@ final class ReviewBenchmark implements Callable<Integer> {
         run.timeLargeReview();
         System.out.println("Round " + round);
         run.results.forEach((name, latencies) -> System.out.printf("  %-50s%s%n", name, latencies));
-        failed |= run.results.values().stream().anyMatch(result -> result.getFailureCount() > 0);
+        if (run.results.values().stream().anyMatch(result -> result.getFailureCount() > 0)) {
+          return 1;
+        }
         run.results.clear();
       }
-      return failed ? 1 : 0;
+      return 0;
     }
   }
 
