@@ -22,7 +22,8 @@ import java.util.Set;
  *
  * <p>A change writes and reads names. Two names overlap if one is the other or its ancestor, which
  * covers nested lease scopes and a ref against its directory. A record depends on every earlier
- * record that writes a name overlapping one that it writes or reads.
+ * record that writes a name overlapping one that it writes or reads. It may overtake an earlier
+ * reader of what it writes, because no change is verified against a name that it only reads.
  */
 public final class Dependencies {
   private static final String STATUSES = "all/statuses";

@@ -42,11 +42,9 @@ public final class EarlyRecords {
           "%s lacks records that %s took for applied".formatted(view.site(), sender));
     }
     for (ByteString encoded : command.getEncodedRecordsList()) {
-      if (isApplied(view, encoded)) {
-        continue;
-      }
       ProjectRecord record = LoggedRecord.decode(encoded);
       if (!RecordReceiver.isAuthorizedSender(view, sender, record)
+          || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
           || record.getFormatVersion() > CommandContext.FORMAT_VERSION) {
         throw new RefusedException(
@@ -54,7 +52,9 @@ public final class EarlyRecords {
             "record %d of %s must arrive in its stream"
                 .formatted(record.getSequence(), record.getOrigin()));
       }
-      context.emit(Change.newBuilder().setEarlyRecord(encoded));
+      if (!isApplied(view, encoded)) {
+        context.emit(Change.newBuilder().setEarlyRecord(encoded));
+      }
     }
   }
 

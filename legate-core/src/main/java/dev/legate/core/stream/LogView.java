@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
@@ -63,6 +64,13 @@ public final class LogView {
 
   public Optional<StreamIndexEntry> findIndexEntry(String origin, long sequence) {
     return tables.find(STREAM_INDEX, Key.of(origin).add(sequence));
+  }
+
+  /** Returns whether this log has a different record with the same origin and sequence number. */
+  boolean hasOtherRecordAt(ProjectRecord record, ByteString encoded) {
+    return findIndexEntry(record.getOrigin(), record.getSequence())
+        .filter(entry -> !entry.getHash().equals(LoggedRecord.computeHash(encoded)))
+        .isPresent();
   }
 
   /** Returns the objects of the entry at {@code position}; empty if none or already trimmed. */

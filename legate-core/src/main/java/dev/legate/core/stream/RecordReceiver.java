@@ -54,14 +54,11 @@ public final class RecordReceiver {
     if (record.getSequence() > Retirement.getReceivedSequence(view, record.getOrigin())) {
       return false;
     }
-    view.log()
-        .findIndexEntry(record.getOrigin(), record.getSequence())
-        .ifPresent(applied ->
-            checkInvariant(
-                applied.getHash().equals(LoggedRecord.computeHash(delivery.getEncodedRecord())),
-                "%s was rolled back: it wrote two different records numbered %d",
-                record.getOrigin(),
-                record.getSequence()));
+    checkInvariant(
+        !view.log().hasOtherRecordAt(record, delivery.getEncodedRecord()),
+        "%s was rolled back: it wrote two different records numbered %d",
+        record.getOrigin(),
+        record.getSequence());
     return true;
   }
 

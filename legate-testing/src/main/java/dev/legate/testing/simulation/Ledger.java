@@ -3,6 +3,7 @@ package dev.legate.testing.simulation;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewResult;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Set;
 final class Ledger {
   private final Map<String, ProjectRecord> recordsByRequestId = new HashMap<>();
   private final Set<String> refusedRequestIds = new HashSet<>();
+  private final Set<String> earlyRequestIds = new HashSet<>();
   private final Set<Integer> reviewNumbers = new HashSet<>();
   private final Set<Long> uniqueIds = new HashSet<>();
 
@@ -22,6 +24,7 @@ final class Ledger {
     Ledger copy = new Ledger();
     copy.recordsByRequestId.putAll(recordsByRequestId);
     copy.refusedRequestIds.addAll(refusedRequestIds);
+    copy.earlyRequestIds.addAll(earlyRequestIds);
     copy.reviewNumbers.addAll(reviewNumbers);
     copy.uniqueIds.addAll(uniqueIds);
     return copy;
@@ -29,6 +32,9 @@ final class Ledger {
 
   /** Notes a record at its origin. */
   void addRecord(ProjectRecord record) {
+    EarlyRecords.flatten(record)
+        .skip(1)
+        .forEach(embedded -> earlyRequestIds.add(embedded.getRequestId()));
     String requestId = record.getRequestId();
     if (!requestId.isEmpty()) {
       ProjectRecord earlier = recordsByRequestId.put(requestId, record);
@@ -73,6 +79,10 @@ final class Ledger {
   /** Returns the numbers ever issued, sorted. */
   List<Integer> listReviewNumbers() {
     return reviewNumbers.stream().sorted().toList();
+  }
+
+  boolean wasAppliedEarly(ProjectRecord record) {
+    return earlyRequestIds.contains(record.getRequestId());
   }
 
   Collection<ProjectRecord> getRecords() {

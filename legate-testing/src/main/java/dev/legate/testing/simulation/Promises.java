@@ -93,7 +93,8 @@ final class Promises {
     for (ProjectRecord record : installation.ledger().getRecords()) {
       boolean rescued =
           installation.isRetired(installation.getSite(record.getOrigin()))
-              && !VersionVectors.covers(primary.log().getApplied(), record);
+              && !VersionVectors.covers(primary.log().getApplied(), record)
+              && !installation.ledger().wasAppliedEarly(record);
       Violation.check(
           Retirement.getReceivedSequence(primary, record.getOrigin()) >= record.getSequence(),
           "P1: request %s never reached the primary",
@@ -101,8 +102,7 @@ final class Promises {
       for (Change change : record.getChangesList()) {
         if (change.hasRef()) {
           Violation.check(
-              isInHistory(primary, change.getRef())
-                  || (rescued && isRescued(primary, change.getRef())),
+              rescued ? isRescued(primary, change.getRef()) : isInHistory(primary, change.getRef()),
               "P1: version %d of %s is missing at the primary",
               change.getRef().getVersion(),
               change.getRef().getName());
