@@ -68,6 +68,23 @@ class MembershipTest {
   }
 
   @Test
+  void joinsThroughOneSeedThatIsNoMajority() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a")) {
+      for (String node : List.of("b", "c", "d")) {
+        NodeAddress address = site.configureSpareNode(node);
+        site.start(node);
+        site.getNode("a").administration().addNode(address);
+        TestSite.waitUntil(() ->
+            site.getNode("a").administration().describeNodes().stream()
+                .allMatch(description -> description.movingShards().isEmpty()));
+      }
+      site.awaitReady("d");
+
+      assertThat(site.getNode("d").listNodes()).hasSize(4);
+    }
+  }
+
+  @Test
   void replacesOnlyNode() throws IOException {
     try (TestSite site = TestSite.create(directory, "a")) {
       writeProjects(site, "a");

@@ -9,11 +9,14 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a step on its own thread. A failure is logged when it first occurs, and retried. */
+/** Repeats a step on its own thread. A failure is logged and retried. */
 public final class PeriodicTask implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicTask.class);
   private static final Duration FAILURE_DELAY = Duration.ofMillis(250);
   private static final Duration REPEATED_WARNING_INTERVAL = Duration.ofSeconds(30);
+
+  /** Other nodes are routinely unavailable for this long, while they start or elect a leader. */
+  private static final Duration TOLERATED_OUTAGE = Duration.ofSeconds(20);
 
   /** One iteration, which must end soon after its thread is interrupted. */
   @FunctionalInterface
@@ -46,12 +49,14 @@ public final class PeriodicTask implements AutoCloseable {
 
   private void repeatStep(String name, Duration interval, Step step) {
     Deadline nextWarning = Deadline.after(Duration.ZERO);
+    Deadline quietUntil = Deadline.after(TOLERATED_OUTAGE);
     try {
       while (!closed) {
         try {
           step.run();
+          quietUntil = Deadline.after(TOLERATED_OUTAGE);
         } catch (IOException | RuntimeException e) {
-          if (!closed && nextWarning.isExpired()) {
+          if (!closed && nextWarning.isExpired() && (quietUntil.isExpired() || !isOutage(e))) {
             nextWarning = Deadline.after(REPEATED_WARNING_INTERVAL);
             logFailure(name, e);
           }
@@ -65,10 +70,16 @@ public final class PeriodicTask implements AutoCloseable {
   }
 
   private static void logFailure(String name, Exception failure) {
-    switch (failure) {
-      case RefusedException _, OutcomeUnknownException _, RpcException _ ->
-          logger.warn("{} will be retried: {}", name, failure.getMessage());
-      default -> logger.warn("{} failed and will be retried", name, failure);
+    if (isOutage(failure)) {
+      logger.warn("{} will be retried: {}", name, failure.getMessage());
+    } else {
+      logger.warn("{} failed and will be retried", name, failure);
     }
+  }
+
+  private static boolean isOutage(Exception failure) {
+    return failure instanceof RefusedException
+        || failure instanceof OutcomeUnknownException
+        || failure instanceof RpcException;
   }
 }

@@ -83,9 +83,10 @@ public final class GroupClient {
 
   /**
    * Returns the leader, or else a recovered member that has applied more than {@code applied}. A
-   * group whose followers all need a snapshot has no leader until one of them has got it.
+   * group whose followers all need a snapshot has no leader until one of them has got it, and a
+   * node that has yet to copy the topology may not know the addresses of a quorum.
    */
-  public Optional<MemberStatus> findSnapshotSource(LogPosition applied) {
+  public Optional<MemberStatus> findCatchUpSource(LogPosition applied) {
     Predicate<MemberStatus> isAhead =
         status ->
             status.getRecovered()
@@ -109,7 +110,9 @@ public final class GroupClient {
           .executor()
           .execute(() -> {
             try {
-              pollForLeader();
+              if (!isStillLeading()) {
+                pollForLeader();
+              }
             } finally {
               refreshing.set(false);
             }
@@ -162,6 +165,18 @@ public final class GroupClient {
   private boolean isReplaced(String leader) {
     refreshLeader();
     return !findLeader().orElse(leader).equals(leader);
+  }
+
+  /** Asks only the last known leader, which on a healthy site is a third of a full poll's calls. */
+  private boolean isStillLeading() {
+    Optional<String> leader = confirmedLeader;
+    return leader.isPresent()
+        && new StatusPoll(consensus, groupId)
+            .pollUntil(
+                statuses -> leader.map(statuses::get).filter(MemberStatus::getLeading),
+                leader,
+                Deadline.after(Duration.ZERO))
+            .isPresent();
   }
 
   private Optional<String> findLeaderOfLocalMember() {

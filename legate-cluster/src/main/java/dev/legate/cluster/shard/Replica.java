@@ -214,23 +214,20 @@ final class Replica implements AutoCloseable {
 
   /** Applies the leader's next entries, and returns whether that made the topology current. */
   private boolean followLeader() throws IOException {
-    MemberStatus leader = confirmLeader();
-    ReadLogResponse response = downloads.readLog(leader.getNode(), applier.getAppliedPosition());
+    MemberStatus source = findSource();
+    ReadLogResponse response = downloads.readLog(source.getNode(), applier.getAppliedPosition());
     if (response.getSnapshotRequired()) {
-      downloads.downloadSnapshot(leader, applier);
+      downloads.downloadSnapshot(source, applier);
     }
     for (CommittedEntry entry : response.getEntriesList()) {
       applier.apply(new LogPosition(entry.getTerm(), entry.getIndex()), entry.getContent());
     }
     context.topology().reload();
-    return ShardApplier.covers(applier.getAppliedPosition(), leader);
+    return ShardApplier.covers(applier.getAppliedPosition(), source);
   }
 
   private void rebuildFromSnapshot() throws IOException {
-    MemberStatus source =
-        client
-            .findSnapshotSource(applier.getAppliedPosition())
-            .orElseThrow(() -> context.createOutageRefusal(shardId));
+    MemberStatus source = findSource();
     logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
     downloads.downloadSnapshot(source, applier);
     // The membership must be at least as new as the snapshot.
@@ -249,9 +246,9 @@ final class Replica implements AutoCloseable {
     logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
   }
 
-  private MemberStatus confirmLeader() {
+  private MemberStatus findSource() {
     return client
-        .confirmLeader(Deadline.after(LEADER_TIMEOUT))
+        .findCatchUpSource(applier.getAppliedPosition())
         .orElseThrow(() -> context.createOutageRefusal(shardId));
   }
 
