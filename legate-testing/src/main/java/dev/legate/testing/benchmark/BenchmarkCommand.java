@@ -11,6 +11,8 @@ import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.MonorepoBenchmark;
 import dev.legate.testing.benchmark.push.PeakBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
+import dev.legate.testing.benchmark.storage.IngestBenchmark;
+import dev.legate.testing.benchmark.storage.ReadBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
 import java.time.Duration;
 import java.util.Locale;
@@ -29,6 +31,8 @@ import picocli.CommandLine.ScopeType;
       LatencyBenchmark.class,
       PageBenchmark.class,
       ThroughputBenchmark.class,
+      IngestBenchmark.class,
+      ReadBenchmark.class,
       ReviewBenchmark.class,
       PeakBenchmark.class,
       MonorepoBenchmark.class,
