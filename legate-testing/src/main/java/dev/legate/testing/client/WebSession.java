@@ -3,6 +3,7 @@ package dev.legate.testing.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.CookieManager;
@@ -11,10 +12,13 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 
 /** A browser without scripts: it keeps cookies and submits forms, but follows no redirect. */
 public final class WebSession {
@@ -64,9 +68,24 @@ public final class WebSession {
     return matcher.find() ? matcher.group(1) : "";
   }
 
+  private static BodySubscriber<String> readBody(HttpResponse.ResponseInfo response) {
+    return response.headers().allValues("Content-Encoding").contains("gzip")
+        ? BodySubscribers.mapping(BodySubscribers.ofByteArray(), WebSession::decompressText)
+        : BodySubscribers.ofString(UTF_8);
+  }
+
+  private static String decompressText(byte[] body) {
+    try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(body))) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private HttpResponse<String> send(HttpRequest.Builder request) {
     try {
-      return http.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+      return http.send(
+          request.header("Accept-Encoding", "gzip").timeout(TIMEOUT).build(), WebSession::readBody);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.benchmark.Latencies.Operation;
+import dev.legate.testing.benchmark.server.GitServer;
 import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.client.StockGit;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 
 /** The same reviews on Legate or on Gitea, and the requests that a browser sends for them. */
 final class ReviewSite {
+  private static final String BRANCH_PREFIX = GitServer.SITE + "/";
   private static final int USUAL_REVIEW_COUNT = 30;
   private static final int USUAL_FILE_COUNT = 8;
   private static final int LARGE_FILE_COUNT = 3000;
@@ -71,7 +73,7 @@ final class ReviewSite {
     Map<String, Operation> operations = new LinkedHashMap<>();
     operations.put("review page", () -> loadPage(usual, "Check file 7"));
     operations.put("diff", () -> loadPage(usual + "/files", "result180"));
-    operations.put("dashboard", () -> loadPage(gitea ? "/pulls" : "/", "Tune the large"));
+    operations.put("dashboard", () -> loadPage(gitea ? "/pulls" : "/", "Tune the usual"));
     operations.put("search", () -> loadPage("/pulls?q=limits", "Tune the usual"));
     // Comments go to the other reviews, so that the measured page stays the same.
     operations.put(
@@ -84,10 +86,24 @@ final class ReviewSite {
     return operations;
   }
 
-  /** Returns an operation that loads a new review's diff, which no request has seen before. */
+  /** Returns an operation that loads the diff of a revision that no request has seen before. */
   Operation createFirstView(String name, boolean large) throws IOException {
-    String path = formatReviewPath(openReview(name, large ? LARGE_FILE_COUNT : USUAL_FILE_COUNT));
-    return () -> loadPage(path + "/files", "result180");
+    // The response to opening a review has diff statistics, so only a later revision is uncached.
+    int number = openReview(name, 1);
+    pushFiles(BRANCH_PREFIX + name, large ? LARGE_FILE_COUNT : USUAL_FILE_COUNT);
+    String head = git.resolveRevision("HEAD");
+    String ref = "refs/pull/" + number + "/head";
+    checkState(
+        Polling.waitUntil(ClusterClient.TIMEOUT, () -> head.equals(fetchRef(ref))),
+        "%s did not reach %s",
+        ref,
+        head);
+    return () -> loadPage(formatReviewPath(number) + "/files", "service7");
+  }
+
+  private String fetchRef(String ref) {
+    git.run("fetch", "--quiet", "origin", ref);
+    return git.resolveRevision("FETCH_HEAD");
   }
 
   private int createReview(String name, int fileCount) throws IOException {
@@ -110,7 +126,7 @@ final class ReviewSite {
   }
 
   private int openReview(String name, int fileCount) throws IOException {
-    String branch = "bangalore/" + name;
+    String branch = BRANCH_PREFIX + name;
     git.run("checkout", "--quiet", "-b", branch, "main");
     pushFiles(branch, fileCount);
     return api.post(
