@@ -121,7 +121,8 @@ final class SshListener implements Closeable {
             BuiltinMacs.hmacsha512etm,
             BuiltinMacs.hmacsha256,
             BuiltinMacs.hmacsha512));
-    // OpenSSH 9.0 to 9.8 prefer sntrup761, which doubles the time of a push (journal/read-path.md).
+    // OpenSSH 9.0 to 9.8 prefer sntrup761, which adds 100 ms to each command
+    // (journal/read-path.md).
     server.setKeyExchangeFactories(
         Stream.of(
                 BuiltinDHFactories.mlkem768x25519,
