@@ -106,7 +106,11 @@ public final class LocalCluster {
     if (lifetime == Lifetime.ATTACHED) {
       networkArguments.add(String.valueOf(ProcessHandle.current().pid()));
     }
-    startJvm(network, List.of("-XX:+UseSerialGC"), NetworkProcess.class, networkArguments);
+    startJvm(
+        network,
+        List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+        NetworkProcess.class,
+        networkArguments);
     List<Node> nodes =
         layout.listNodes().stream()
             .filter(node -> !layout.isSpare(node) || getNodeProcess(node.name()).hasEverStarted())

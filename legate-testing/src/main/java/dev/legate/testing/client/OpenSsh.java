@@ -42,6 +42,8 @@ public record OpenSsh(Path directory) {
         StrictHostKeyChecking accept-new
         HostKeyAlias site
         LogLevel ERROR
+        ServerAliveInterval 15
+        ConnectTimeout 60
         """
             .formatted(directory));
     return client;

@@ -179,6 +179,16 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Its heartbeats would otherwise take half of a two-core machine. */
+  private static synchronized void pauseSharedCluster() {
+    if (sharedCluster != null) {
+      sharedCluster.nodes().stream()
+          .map(sharedCluster::process)
+          .filter(ManagedProcess::isRunning)
+          .forEach(ManagedProcess::pause);
+    }
+  }
+
   private Set<Route> listSiteRoutes(TestNode node) {
     List<String> siteNodes = site(node.site()).nodes().stream().map(TestNode::name).toList();
     return Route.between(List.of(node.name()), siteNodes);
@@ -266,8 +276,9 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       return this;
     }
 
-    /** Returns once every site takes writes. */
+    /** Returns once every site takes writes. Pauses the shared cluster until its next use. */
     public TestCluster start() {
+      pauseSharedCluster();
       ClusterSpec spec =
           new ClusterSpec(
               sites,

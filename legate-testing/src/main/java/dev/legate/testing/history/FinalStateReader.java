@@ -67,8 +67,9 @@ final class FinalStateReader {
   private Map<String, String> cloneAndListRefs(TestNode node, TestProject project) {
     StockGit git = StockGit.inDirectory(cloneDirectory.resolve(node.name()));
     String url = node.remoteUrl(workspace.author(), project);
-    ProcessResult clone = git.tryRun("clone", "--mirror", url, ".");
-    ProcessResult result = clone.isSuccessful() ? git.tryRun("fsck", "--strict") : clone;
+    ProcessResult result = git.tryRun("clone", "--mirror", url, ".");
+    result = result.isSuccessful() ? git.tryRun("fsck", "--strict") : result;
+    result = result.isSuccessful() ? git.tryRun("lfs", "fetch", "--all") : result;
     if (!result.isSuccessful()) {
       recorder.addViolation(
           Violation.of(

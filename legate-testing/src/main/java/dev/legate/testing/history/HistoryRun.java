@@ -54,7 +54,7 @@ final class HistoryRun {
   /** Runs against {@code cluster}. Faults are injected only if it is a {@link TestCluster}. */
   static Report execute(ClusterClient cluster, Settings settings, Path outputDirectory)
       throws IOException {
-    Workspace workspace = Workspace.create(cluster);
+    Workspace workspace = Workspace.create(cluster, outputDirectory);
     try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"))) {
       HistoryRun run = new HistoryRun(workspace, recorder, settings, outputDirectory);
       run.recordHistory();

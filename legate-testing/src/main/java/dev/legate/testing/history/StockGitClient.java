@@ -1,17 +1,24 @@
 package dev.legate.testing.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.legate.cli.local.LocalFiles;
+import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Clones a contended branch with the installed {@code git}, commits to it and pushes. */
+/** Clones a contended branch, commits and pushes, with the installed Git, OpenSSH and Git LFS. */
 final class StockGitClient {
+  private static final int LFS_FILE_BYTES = 20_000;
+
   private final ClientContext context;
   private final BranchClient branches;
   private final Path directory;
@@ -25,9 +32,17 @@ final class StockGitClient {
   void cloneAndPush() {
     TestProject project = context.drawProject();
     String ref = branches.drawRef();
-    StockGit git = StockGit.inDirectory(directory).withTimeout(ClientSession.TIMEOUT);
+    OpenSsh ssh = requireNonNull(context.workspace().sshClientsBySite().get(context.site().name()));
+    StockGit git =
+        ssh.configure(StockGit.inDirectory(directory)).withTimeout(ClientSession.TIMEOUT);
     Operation<ReadRef> clone = cloneBranch(git, context.openSession(project), ref);
     if (clone.wasAcknowledged()) {
+      if (context.drawPercent(50)) {
+        // With the default of eight retries, a node that is down would exceed the timeout.
+        git.run("config", "lfs.transfer.maxRetries", "1");
+        fetchLfsObjects(git, context.openSession(project), clone.action());
+        commitLfsFile(git);
+      }
       String newId = git.commitFile("README", context.drawUniqueName(), "Replace the README");
       pushChange(git, context.openSession(project), new RefChange(ref, clone.action().id(), newId));
       branches.readRef(project, ref);
@@ -47,25 +62,53 @@ final class StockGitClient {
                   "--single-branch",
                   "--branch",
                   branch,
-                  getUrl(session),
+                  drawUrl(session),
                   "."));
           return new ReadRef(ref, git.resolveRevision("HEAD"));
         });
   }
 
+  private void fetchLfsObjects(StockGit git, ClientSession session, ReadRef branch) {
+    git.run("remote", "set-url", "origin", drawUrl(session));
+    Fetch complete = new Fetch(branch.ref(), branch.id(), "");
+    session.execute(
+        complete,
+        () -> {
+          ProcessResult result = git.tryRun("lfs", "fetch", "--all");
+          if (result.output().contains("Object does not exist")) {
+            return new Fetch(branch.ref(), branch.id(), result.output());
+          }
+          requireAcknowledged(result);
+          return complete;
+        });
+  }
+
+  private void commitLfsFile(StockGit git) {
+    git.run("lfs", "install", "--local");
+    git.run("lfs", "track", "asset.bin");
+    git.run("add", ".gitattributes");
+    git.commitFile("asset.bin", context.drawBytes(LFS_FILE_BYTES), "Replace the asset");
+  }
+
   private void pushChange(StockGit git, ClientSession session, RefChange change) {
+    git.run("remote", "set-url", "origin", drawUrl(session));
     Push push = new Push(List.of(change), /* discardsCommits= */ false);
     // The lease fixes the old ID, which Git would otherwise take from a later advertisement.
     String lease = "--force-with-lease=%s:%s".formatted(change.ref(), change.oldId());
     session.execute(
         push,
         () -> {
-          requireAcknowledged(git.tryRun("push", lease, getUrl(session), "HEAD:" + change.ref()));
+          requireAcknowledged(git.tryRun("push", lease, "origin", "HEAD:" + change.ref()));
           return push;
         });
   }
 
-  private String getUrl(ClientSession session) {
+  private String drawUrl(ClientSession session) {
+    if (session.endpoint() instanceof TestNode node
+        && node.sshPort() > 0
+        && context.drawPercent(70)) {
+      return node.sshRemoteUrl(session.project());
+    }
     return session.endpoint().remoteUrl(context.workspace().author(), session.project());
   }
 

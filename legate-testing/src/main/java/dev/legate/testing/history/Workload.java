@@ -18,9 +18,9 @@ final class Workload {
     this.meanThinkTime = meanThinkTime;
     BranchClient branches = new BranchClient(context);
     ReviewClient reviews = new ReviewClient(context, pool);
-    addStep(34, branches::pushOneRef);
+    addStep(27, branches::pushOneRef);
     addStep(5, branches::pushAtomically);
-    addStep(3, new StockGitClient(context, branches, cloneDirectory)::cloneAndPush);
+    addStep(10, new StockGitClient(context, branches, cloneDirectory)::cloneAndPush);
     addStep(15, branches::fetchRef);
     addStep(6, branches::readRefHistory);
     addStep(6, branches::moveLease);
