@@ -77,9 +77,26 @@ final class TeamHandler {
   }
 
   void deleteMembership(Membership membership) {
+    if (membership.getTeamId() == 0) {
+      catalog
+          .findMembership(membership.getUserId(), membership.getOrganizationId(), 0)
+          .ifPresent(this::removeDirectGrants);
+    }
     catalog.listMemberships(membership.getUserId(), membership.getOrganizationId()).stream()
         .filter(held -> membership.getTeamId() == 0 || held.getTeamId() == membership.getTeamId())
         .forEach(this::removeMembership);
+  }
+
+  /** A former member would otherwise still administer every project that they created. */
+  private void removeDirectGrants(Membership membership) {
+    for (Grant grant : catalog.listGrantsTo(membership.getUserId())) {
+      if (catalog
+          .findProject(grant.getProjectId())
+          .filter(project -> project.getOwnerId() == membership.getOrganizationId())
+          .isPresent()) {
+        transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
+      }
+    }
   }
 
   private void removeMembership(Membership membership) {

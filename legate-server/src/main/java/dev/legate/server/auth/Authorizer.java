@@ -11,9 +11,11 @@ import java.util.function.Function;
 /** Decides who may use a project. Only a denial can cost a round trip. */
 public final class Authorizer {
   private final Catalog catalog;
+  private final Authenticator authenticator;
 
-  public Authorizer(Catalog catalog) {
+  public Authorizer(Catalog catalog, Authenticator authenticator) {
     this.catalog = catalog;
+    this.authenticator = authenticator;
   }
 
   /**
@@ -45,6 +47,37 @@ public final class Authorizer {
   /** Returns the permission of a user who is not the caller, such as a reviewer. */
   public Permission getPermission(Account user, Project project) {
     return new ProjectPermissions(catalog.view()).getPermission(user, project);
+  }
+
+  /** Returns a check that the credential of {@code principal} is still valid. */
+  public Revalidator createRevalidator(Principal principal) {
+    return new Revalidator(() -> requireCurrent(principal));
+  }
+
+  /** Returns a check that the credential and the permission of {@code access} are still valid. */
+  public Revalidator createRevalidator(ProjectAccess access) {
+    return new Revalidator(() -> {
+      requireCurrent(access.principal());
+      if (findAccess(access.principal(), access.projectId())
+          .filter(current -> current.has(access.permission()))
+          .isEmpty()) {
+        throw createRevocationRefusal();
+      }
+    });
+  }
+
+  private void requireCurrent(Principal principal) {
+    if (authenticator
+        .authenticateCredential(principal.credential())
+        .filter(current -> current.id() == principal.id())
+        .filter(current -> current.isSiteAdmin() || !principal.isSiteAdmin())
+        .isEmpty()) {
+      throw createRevocationRefusal();
+    }
+  }
+
+  private static RefusedException createRevocationRefusal() {
+    return new RefusedException(Code.FORBIDDEN, "access expired or was revoked during the request");
   }
 
   private static Optional<ProjectAccess> findAccess(

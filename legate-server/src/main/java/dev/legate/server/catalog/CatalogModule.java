@@ -38,7 +38,7 @@ public final class CatalogModule implements AutoCloseable {
     catalog = new Catalog(cluster, federation);
     suspensions = new LocalSuspensions(catalog);
     authenticator = new Authenticator(catalog, suspensions, meters, clock);
-    authorizer = new Authorizer(catalog);
+    authorizer = new Authorizer(catalog, authenticator);
     sessions = new SessionService(catalog, authenticator, clock);
     users = new UserService(catalog, clock);
     organizations = new OrganizationService(catalog);
@@ -53,6 +53,10 @@ public final class CatalogModule implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public LocalSuspensions suspensions() {
+    return suspensions;
   }
 
   public Authenticator authenticator() {

@@ -101,7 +101,7 @@ final class SmartHttpRoutes {
     if (!expectedType.equals(request.http().header("Content-Type"))) {
       throw new HttpError(415, "unsupported_media_type", "Content-Type must be " + expectedType);
     }
-    InputStream body = request.http().bodyInputStream();
+    InputStream body = request.openBody();
     String encoding = request.http().header("Content-Encoding");
     if (encoding == null) {
       long length = request.http().req().getContentLengthLong();

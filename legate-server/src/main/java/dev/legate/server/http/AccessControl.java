@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.SessionService;
 import java.security.MessageDigest;
 
@@ -44,6 +45,11 @@ public final class AccessControl {
                   request.pathParam("owner"),
                   request.pathParam("repo"),
                   route.rule().permission()));
+    }
+    if (route.rule().permission() != Permission.NONE) {
+      request.setRevalidator(authorizer.createRevalidator(request.access()));
+    } else if (!route.rule().equals(AccessRule.PUBLIC)) {
+      request.setRevalidator(authorizer.createRevalidator(request.principal()));
     }
   }
 

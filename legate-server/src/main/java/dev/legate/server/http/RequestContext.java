@@ -14,13 +14,16 @@ import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.Revalidator;
 import io.javalin.config.Key;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -36,6 +39,7 @@ public final class RequestContext {
   private final RequestOrigin origin;
   private @Nullable Principal principal;
   private @Nullable ProjectAccess access;
+  private @Nullable Revalidator revalidator;
   private String csrfToken = "";
 
   RequestContext(Context http, RequestOrigin origin) {
@@ -118,9 +122,23 @@ public final class RequestContext {
     return Optional.ofNullable(Strings.emptyToNull(http.queryParam(name)));
   }
 
+  /** Returns the body as a stream that fails once the caller has lost access. */
+  public InputStream openBody() {
+    InputStream body = http.bodyInputStream();
+    return revalidator == null ? body : revalidator.wrapInput(body);
+  }
+
+  /** Returns the fields of a form body. */
+  public Map<String, List<String>> readFormFields() {
+    Map<String, List<String>> fields = http.formParamMap();
+    revalidateAccess();
+    return fields;
+  }
+
   /** Binds the JSON body to {@code type}. An empty body is read as an empty object. */
   public <T> T readBody(Class<T> type) {
     byte[] body = http.bodyAsBytes();
+    revalidateAccess();
     try {
       T value =
           body.length == 0 ? Json.MAPPER.readValue("{}", type) : Json.MAPPER.readValue(body, type);
@@ -204,6 +222,16 @@ public final class RequestContext {
 
   void setCsrfToken(String csrfToken) {
     this.csrfToken = csrfToken;
+  }
+
+  void setRevalidator(Revalidator revalidator) {
+    this.revalidator = revalidator;
+  }
+
+  private void revalidateAccess() {
+    if (revalidator != null) {
+      revalidator.revalidateIfDue();
+    }
   }
 
   private void setLinkHeader(boolean hasNextPage, int lastPage) {

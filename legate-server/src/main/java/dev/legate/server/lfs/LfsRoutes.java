@@ -101,7 +101,7 @@ final class LfsRoutes {
         request.requestId(),
         request.pathParam("oid"),
         request.pathParamAsLong("size"),
-        request.http().bodyInputStream());
+        request.openBody());
   }
 
   private void download(RequestContext request) throws IOException {

@@ -23,6 +23,7 @@ import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import java.io.IOException;
@@ -55,6 +56,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final SiteCluster cluster;
   private final Federation federation;
   private final Catalog catalog;
+  private final LocalSuspensions suspensions;
   private final ReviewStore store;
   private final MergeChecker checker;
   private final MergeService merges;
@@ -69,12 +71,14 @@ public final class AutoMergeWorker implements AutoCloseable {
       SiteCluster cluster,
       Federation federation,
       Catalog catalog,
+      LocalSuspensions suspensions,
       ReviewStore store,
       MergeChecker checker,
       MergeService merges) {
     this.cluster = cluster;
     this.federation = federation;
     this.catalog = catalog;
+    this.suspensions = suspensions;
     this.store = store;
     this.checker = checker;
     this.merges = merges;
@@ -165,6 +169,10 @@ public final class AutoMergeWorker implements AutoCloseable {
             .build();
     WriteStamp stamp = request.getStamp();
     try {
+      // The target's owner checks the permission, but cannot see this site's suspensions.
+      if (suspensions.isSuspended(actor.getUserId())) {
+        throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
+      }
       merges.submitMerge(
           project,
           MergeRequest.newBuilder()

@@ -51,6 +51,22 @@ final class MergeBuilder implements AutoCloseable {
     return merger.mergeCommits(target, head);
   }
 
+  /**
+   * Throws unless {@code treeId} is the target plus the diff from {@code base} that reviewers see.
+   * A head that has merged other commits of the target can revert them without a trace in that
+   * diff.
+   */
+  void requireReviewedContent(ObjectId treeId, ObjectId base)
+      throws IOException, MergeConflictException {
+    boolean hasOtherBase =
+        (Reviews.isSingleCommit(review) && head.getParentCount() > 1)
+            || RevisionRanges.listMergeBases(reader, head, target).size() > 1;
+    if (hasOtherBase && !isReplayResult(treeId, base)) {
+      throw new MergeConflictException(
+          "merging would not give the reviewed content; rebase onto the target", List.of());
+    }
+  }
+
   /** Returns the files in which {@code treeId} differs from the target. */
   List<String> listChangedPaths(ObjectId treeId) throws IOException {
     return DiffService.listChangedPaths(reader, target.getTree(), treeId);
@@ -90,6 +106,14 @@ final class MergeBuilder implements AutoCloseable {
     return Reviews.isSingleCommit(review)
         && head.getParentCount() > 0
         && !isInTarget(head.getParent(0));
+  }
+
+  private boolean isReplayResult(ObjectId treeId, ObjectId base) throws IOException {
+    try {
+      return merger.applyChange(base, head, target).equals(treeId);
+    } catch (MergeConflictException e) {
+      return false;
+    }
   }
 
   private boolean isInTarget(ObjectId commitId) throws IOException {

@@ -193,7 +193,11 @@ public final class MergeChecker {
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
         MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
       ObjectId treeId = builder.buildTree();
-      // With several merge bases, a merge can change files that the review's diff does not show.
+      ObjectId base = key.range().base();
+      if (base != null) {
+        builder.requireReviewedContent(treeId, base);
+      }
+      // A merge follows the target's renames, to paths that the review's diff does not show.
       if (key.codeOwners()) {
         changedPaths.addAll(builder.listChangedPaths(treeId));
       }

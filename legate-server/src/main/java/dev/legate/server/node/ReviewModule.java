@@ -55,7 +55,14 @@ public final class ReviewModule implements AutoCloseable {
     executor.registerHandler();
     merges = new MergeService(store, federation, mergeChecker, executor, meters);
     autoMergeWorker =
-        new AutoMergeWorker(cluster, federation, catalog.catalog(), store, mergeChecker, merges);
+        new AutoMergeWorker(
+            cluster,
+            federation,
+            catalog.catalog(),
+            catalog.suspensions(),
+            store,
+            mergeChecker,
+            merges);
     indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster);
     search =
         new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);

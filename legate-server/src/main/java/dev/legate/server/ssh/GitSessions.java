@@ -84,8 +84,9 @@ final class GitSessions {
   }
 
   private void serveLocally(
-      ProjectAccess access, GitSession session, InputStream input, OutputStream output)
+      ProjectAccess access, GitSession session, InputStream clientInput, OutputStream output)
       throws IOException {
+    InputStream input = catalog.authorizer().createRevalidator(access).wrapInput(clientInput);
     if (session.getPush()) {
       git.pushes().advertise(access, output);
       output.flush();

@@ -140,7 +140,14 @@ class AccessControlTest {
                 .status())
         .isEqualTo(403);
 
+    TestProject created = new TestProject(login, "created-by-member");
+    primary.api(bob).post(organization + "/repos", Map.of("name", created.name()));
+    owner.delete(organization + "/teams/core-team/memberships/" + bob.login());
+    assertThat(getPermission(created, bob)).isEqualTo("admin");
+    owner.put(organization + "/teams/core-team/memberships/" + bob.login(), null);
+
     owner.delete(organization + "/members/" + bob.login());
+    assertThat(getPermission(created, bob)).isEqualTo("none");
     assertThat(getPermission(project, bob)).isEqualTo("none");
   }
 

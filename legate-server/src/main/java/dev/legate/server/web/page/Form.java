@@ -20,7 +20,7 @@ public final class Form {
   }
 
   public static Form fromBody(RequestContext request) {
-    return new Form(request.http().formParamMap());
+    return new Form(request.readFormFields());
   }
 
   public static Form fromQuery(RequestContext request) {
