@@ -1,36 +1,26 @@
 package dev.legate.cluster.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.tls.NodeIdentity;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
-
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Makes blocking calls to other nodes' Raft ports over pooled connections.
  *
@@ -50,13 +40,11 @@ final class PeerClient implements AutoCloseable {
     }
   }
 
-  private record Pool(BlockingDeque<Connection> idle, Semaphore permits) {}
-
   private final String site;
   private final SSLContext tls;
   private final Function<String, Optional<NodeAddress>> addresses;
   private final Map<String, Pool> pools = new ConcurrentHashMap<>();
-  private final Map<Connection, BooleanSupplier> activeCalls = new ConcurrentHashMap<>();
+  private final Map<PeerConnection, BooleanSupplier> activeCalls = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   PeerClient(String site, SSLContext tls, Function<String, Optional<NodeAddress>> addresses) {
@@ -74,108 +62,123 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Fails after {@code timeout}, or soon after the non-blocking {@code abandoned} turns true. */
-  byte[] call(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned)
-      throws IOException {
-    Pool pool =
-        pools.computeIfAbsent(
-            node,
-            _ ->
-                new Pool(
-                    new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS_PER_PEER),
-                    new Semaphore(MAX_CALLS_PER_PEER)));
-    if (closed || !pool.permits().tryAcquire()) {
-      throw new NotSentException(node, closed ? "this node is stopping" : "too many open calls");
+  byte[] call(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned) throws IOException {
+    Pool pool = pools.computeIfAbsent(node, Pool::new);
+    if (!pool.permits.tryAcquire()) {
+      throw new NotSentException(node, "too many open calls");
     }
-    Connection connection = Objects.requireNonNullElseGet(pool.idle().pollFirst(), Connection::new);
-    Deadline deadline = Deadline.after(timeout);
-    activeCalls.put(connection, () -> deadline.isExpired() || abandoned.getAsBoolean());
-    boolean reusable = false;
     try {
-      Streams streams = connection.connect(node);
-      request.writeTo(streams.output());
-      boolean succeeded = streams.input().readBoolean();
-      byte[] content = PeerRequest.readContent(streams.input());
-      reusable = true;
-      if (!succeeded) {
-        throw new IOException(node + " answered: " + new String(content, UTF_8));
+      Deadline deadline = Deadline.after(timeout);
+      PeerConnection.Reply reply = exchange(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean());
+      if (!reply.succeeded()) {
+        throw new IOException(node + " answered: " + reply.content().toStringUtf8());
       }
-      return content;
+      return reply.content().toByteArray();
     } finally {
-      boolean closedByWatchdog = activeCalls.remove(connection) == null;
-      if (closedByWatchdog || !reusable || closed || !pool.idle().offerFirst(connection)) {
-        connection.close();
-      }
-      if (!reusable && (!closedByWatchdog || deadline.isExpired())) {
-        // The peer restarted or vanished, which breaks the idle connections too.
-        closeIdleConnections(pool);
-      }
-      pool.permits().release();
+      pool.permits.release();
     }
   }
 
   @Override
   public void close() {
     closed = true;
-    activeCalls.keySet().forEach(Connection::close);
-    pools.values().forEach(PeerClient::closeIdleConnections);
+    pools.values().forEach(Pool::closeIdleConnections);
+    activeCalls.keySet().forEach(PeerConnection::close);
   }
 
-  private static void closeIdleConnections(Pool pool) {
-    List<Connection> idle = new ArrayList<>();
-    pool.idle().drainTo(idle);
-    idle.forEach(Connection::close);
+  private PeerConnection.Reply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue) throws IOException {
+    PeerConnection connection = pool.acquireConnection(overdue);
+    activeCalls.put(connection, overdue);
+    try {
+      PeerConnection.Reply reply = connection.exchange(request);
+      if (activeCalls.remove(connection, overdue)) {
+        pool.releaseConnection(connection);
+      }
+      return reply;
+    } catch (IOException e) {
+      connection.close();
+      if (activeCalls.remove(connection, overdue)) {
+        // Not the watchdog's doing: the peer has restarted, which breaks the idle connections too.
+        pool.closeIdleConnections();
+      }
+      throw e;
+    }
   }
 
   private void watchCalls() {
     while (!closed || !activeCalls.isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(WATCHDOG_INTERVAL);
-      activeCalls.forEach((connection, overdue) -> {
-        if (overdue.getAsBoolean() && activeCalls.remove(connection, overdue)) {
-          connection.close();
-        }
-      });
+      activeCalls.forEach(
+          (connection, overdue) -> {
+            if (overdue.getAsBoolean() && activeCalls.remove(connection, overdue)) {
+              connection.close();
+            }
+          });
     }
   }
 
-  private record Streams(DataInputStream input, DataOutputStream output) {}
+  /**
+   * The connections to one peer. It makes one handshake at a time, which outlives the call that
+   * needed it. Otherwise timeouts at a slow peer cause handshakes that keep it slow.
+   */
+  private final class Pool {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  private final class Connection {
-    private final Socket socket = new Socket(Proxy.NO_PROXY);
-    private @Nullable Streams streams;
+    private final String node;
+    private final Semaphore permits = new Semaphore(MAX_CALLS_PER_PEER);
+    private final BlockingDeque<PeerConnection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS_PER_PEER);
+    private Future<?> handshake = CompletableFuture.completedFuture(true);
 
-    Streams connect(String node) throws NotSentException {
-      if (streams == null) {
-        NodeAddress address =
-            addresses.apply(node).orElseThrow(() -> new NotSentException(node, "no known address"));
-        try {
-          streams = openStreams(address);
-        } catch (IOException e) {
-          throw new NotSentException(node, e.toString());
+    Pool(String node) {
+      this.node = node;
+    }
+
+    /** Returns the first connection that another call releases or a handshake produces. */
+    PeerConnection acquireConnection(BooleanSupplier overdue) throws NotSentException {
+      PeerConnection connection = idle.pollFirst();
+      try {
+        while (connection == null) {
+          if (overdue.getAsBoolean()) {
+            throw new NotSentException(node, "no connection was available in time");
+          }
+          Future<?> attempt = startOrJoinHandshake();
+          connection = idle.pollFirst(POLL_INTERVAL.toMillis(), MILLISECONDS);
+          if (connection == null && attempt.state() == Future.State.FAILED) {
+            throw new NotSentException(node, attempt.exceptionNow().toString());
+          }
         }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new NotSentException(node, "the call was interrupted");
       }
-      return streams;
+      return connection;
     }
 
-    void close() {
-      PeerServer.closeQuietly(socket);
+    void releaseConnection(PeerConnection connection) {
+      if (!idle.offerFirst(connection) || closed) {
+        connection.close();
+      }
     }
 
-    private Streams openStreams(NodeAddress address) throws IOException {
-      socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(address.host(), address.raftPort()));
-      SSLSocket secure =
-          (SSLSocket)
-              tls.getSocketFactory().createSocket(socket, address.name(), address.raftPort(), true);
-      secure.startHandshake();
-      NodeIdentity peer = NodeIdentity.ofPeer(secure.getSession());
-      if (!peer.equals(new NodeIdentity(site, address.name()))) {
-        throw new SSLPeerUnverifiedException(address + " presented the certificate of " + peer);
+    void closeIdleConnections() {
+      List<PeerConnection> connections = new ArrayList<>();
+      idle.drainTo(connections);
+      connections.forEach(PeerConnection::close);
+    }
+
+    private synchronized Future<?> startOrJoinHandshake() {
+      if (handshake.isDone()) {
+        FutureTask<?> task =
+            new FutureTask<>(
+                () -> {
+                  NodeAddress address = addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
+                  releaseConnection(PeerConnection.open(tls, site, address));
+                  return true;
+                });
+        handshake = task;
+        Thread.ofPlatform().daemon().name("raft-handshake").start(task);
       }
-      return new Streams(
-          new DataInputStream(
-              new BufferedInputStream(secure.getInputStream(), PeerServer.BUFFER_BYTES)),
-          new DataOutputStream(
-              new BufferedOutputStream(secure.getOutputStream(), PeerServer.BUFFER_BYTES)));
+      return handshake;
     }
   }
 }

@@ -33,9 +33,11 @@ final class PeerServer implements AutoCloseable {
   /** The plaintext of one TLS record. */
   static final int BUFFER_BYTES = 16 << 10;
 
+static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
   private static final int MAX_CONNECTIONS = 4096;
-  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  
 
   interface Handler {
     byte[] handle(String callerNode, PeerRequest request) throws IOException;

@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import java.util.function.Predicate;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -35,7 +36,8 @@ final class Replica implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
+  private static final Duration MAX_SERVING_LAG = Duration.ofSeconds(1);
+private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
   private final int shardId;
@@ -50,6 +52,7 @@ final class Replica implements AutoCloseable {
   private volatile @Nullable ConsensusGroup group;
   private volatile boolean caughtUp;
   private volatile boolean leading;
+private volatile long overdueIndex = LogPosition.NONE.index();
   private volatile Optional<String> lastFailure = Optional.empty();
   private Duration reopenDelay = Duration.ZERO;
   private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
@@ -101,7 +104,7 @@ final class Replica implements AutoCloseable {
   }
 
   boolean isServing() {
-    return caughtUp && !downloads.isBlockingApplier();
+    return caughtUp && !downloads.isBlockingApplier() && (leading || applier.getAppliedPosition().index() >= overdueIndex);
   }
 
   boolean isLeading() {
@@ -117,8 +120,12 @@ final class Replica implements AutoCloseable {
 
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
-    boolean covered =
-        applier.waitUntil(position -> ShardApplier.covers(position, leader), deadline);
+    Predicate<LogPosition> isCovered = position -> ShardApplier.covers(position, leader);
+if (!applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)))) {
+// Later requests go to other replicas until this one has applied the entry.
+overdueIndex = leader.getCommitIndex();
+}
+boolean covered = applier.waitUntil(isCovered, deadline);
     if (covered && !caughtUp && (group != null || shardId == SiteCluster.METADATA_SHARD_ID)) {
       caughtUp = true;
       lastFailure = Optional.empty();
