@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.concurrent.Deadline;
@@ -20,7 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * Makes blocking calls to other nodes' Raft ports over pooled connections.
  *
@@ -62,14 +64,16 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Fails after {@code timeout}, or soon after the non-blocking {@code abandoned} turns true. */
-  byte[] call(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned) throws IOException {
+  byte[] call(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned)
+      throws IOException {
     Pool pool = pools.computeIfAbsent(node, Pool::new);
     if (!pool.permits.tryAcquire()) {
       throw new NotSentException(node, "too many open calls");
     }
     try {
       Deadline deadline = Deadline.after(timeout);
-      PeerConnection.Reply reply = exchange(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean());
+      PeerConnection.Reply reply =
+          exchange(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean());
       if (!reply.succeeded()) {
         throw new IOException(node + " answered: " + reply.content().toStringUtf8());
       }
@@ -86,7 +90,8 @@ final class PeerClient implements AutoCloseable {
     activeCalls.keySet().forEach(PeerConnection::close);
   }
 
-  private PeerConnection.Reply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue) throws IOException {
+  private PeerConnection.Reply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue)
+      throws IOException {
     PeerConnection connection = pool.acquireConnection(overdue);
     activeCalls.put(connection, overdue);
     try {
@@ -108,12 +113,11 @@ final class PeerClient implements AutoCloseable {
   private void watchCalls() {
     while (!closed || !activeCalls.isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(WATCHDOG_INTERVAL);
-      activeCalls.forEach(
-          (connection, overdue) -> {
-            if (overdue.getAsBoolean() && activeCalls.remove(connection, overdue)) {
-              connection.close();
-            }
-          });
+      activeCalls.forEach((connection, overdue) -> {
+        if (overdue.getAsBoolean() && activeCalls.remove(connection, overdue)) {
+          connection.close();
+        }
+      });
     }
   }
 
@@ -126,7 +130,8 @@ final class PeerClient implements AutoCloseable {
 
     private final String node;
     private final Semaphore permits = new Semaphore(MAX_CALLS_PER_PEER);
-    private final BlockingDeque<PeerConnection> idle = new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS_PER_PEER);
+    private final BlockingDeque<PeerConnection> idle =
+        new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS_PER_PEER);
     private Future<?> handshake = CompletableFuture.completedFuture(true);
 
     Pool(String node) {
@@ -169,12 +174,12 @@ final class PeerClient implements AutoCloseable {
     private synchronized Future<?> startOrJoinHandshake() {
       if (handshake.isDone()) {
         FutureTask<?> task =
-            new FutureTask<>(
-                () -> {
-                  NodeAddress address = addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
-                  releaseConnection(PeerConnection.open(tls, site, address));
-                  return true;
-                });
+            new FutureTask<>(() -> {
+              NodeAddress address =
+                  addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
+              releaseConnection(PeerConnection.open(tls, site, address));
+              return true;
+            });
         handshake = task;
         Thread.ofPlatform().daemon().name("raft-handshake").start(task);
       }

@@ -33,11 +33,10 @@ final class PeerServer implements AutoCloseable {
   /** The plaintext of one TLS record. */
   static final int BUFFER_BYTES = 16 << 10;
 
-static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
   private static final int MAX_CONNECTIONS = 4096;
-  
 
   interface Handler {
     byte[] handle(String callerNode, PeerRequest request) throws IOException;

@@ -1,15 +1,12 @@
 package dev.legate.cluster.shard;
 
-import java.util.function.Predicate;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
-import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
-import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.GroupDirectory;
@@ -21,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +35,7 @@ final class Replica implements AutoCloseable {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_SERVING_LAG = Duration.ofSeconds(1);
-private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
+  private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
   private final int shardId;
@@ -48,11 +46,12 @@ private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
   private final ShardDownloads downloads;
   private final ShardApplier applier;
   private final LogCompactor compactor;
+  private final CatalogFollower catalogFollower;
   private final PeriodicTask supervisor;
   private volatile @Nullable ConsensusGroup group;
   private volatile boolean caughtUp;
   private volatile boolean leading;
-private volatile long overdueIndex = LogPosition.NONE.index();
+  private volatile long overdueIndex = LogPosition.NONE.index();
   private volatile Optional<String> lastFailure = Optional.empty();
   private Duration reopenDelay = Duration.ZERO;
   private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
@@ -72,6 +71,7 @@ private volatile long overdueIndex = LogPosition.NONE.index();
             downloads::ensurePresent,
             context.listeners()::notifyRecords);
     compactor = new LogCompactor(store, applier, context.config().raftLogRetentionBytes());
+    catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
     supervisor = new PeriodicTask("replica-" + shardId, Duration.ZERO, this::supervise);
   }
 
@@ -104,7 +104,9 @@ private volatile long overdueIndex = LogPosition.NONE.index();
   }
 
   boolean isServing() {
-    return caughtUp && !downloads.isBlockingApplier() && (leading || applier.getAppliedPosition().index() >= overdueIndex);
+    return caughtUp
+        && !downloads.isBlockingApplier()
+        && (leading || applier.getAppliedPosition().index() >= overdueIndex);
   }
 
   boolean isLeading() {
@@ -121,11 +123,11 @@ private volatile long overdueIndex = LogPosition.NONE.index();
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
     Predicate<LogPosition> isCovered = position -> ShardApplier.covers(position, leader);
-if (!applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)))) {
-// Later requests go to other replicas until this one has applied the entry.
-overdueIndex = leader.getCommitIndex();
-}
-boolean covered = applier.waitUntil(isCovered, deadline);
+    if (!applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)))) {
+      // Later requests go to other replicas until this one has applied the entry.
+      overdueIndex = leader.getCommitIndex();
+    }
+    boolean covered = applier.waitUntil(isCovered, deadline);
     if (covered && !caughtUp && (group != null || shardId == SiteCluster.METADATA_SHARD_ID)) {
       caughtUp = true;
       lastFailure = Optional.empty();
@@ -154,7 +156,7 @@ boolean covered = applier.waitUntil(isCovered, deadline);
                 MAX_REOPEN_DELAY, reopenDelay.multipliedBy(2).plus(SUPERVISION_INTERVAL));
         openGroup();
       } else if (shardId != SiteCluster.METADATA_SHARD_ID
-          || (followLeader() && isDesiredMember())) {
+          || (catalogFollower.advance() && isDesiredMember())) {
         rebuildFromSnapshot();
       }
     } catch (IOException e) {
@@ -217,20 +219,6 @@ boolean covered = applier.waitUntil(isCovered, deadline);
         .filter(Quorums::hasSettledMembership)
         .filter(leader -> !leader.getMembersList().contains(context.nodeName()))
         .isPresent();
-  }
-
-  /** Applies the leader's next entries, and returns whether that made the topology current. */
-  private boolean followLeader() throws IOException {
-    MemberStatus source = findSource();
-    ReadLogResponse response = downloads.readLog(source.getNode(), applier.getAppliedPosition());
-    if (response.getSnapshotRequired()) {
-      downloads.downloadSnapshot(source, applier);
-    }
-    for (CommittedEntry entry : response.getEntriesList()) {
-      applier.apply(new LogPosition(entry.getTerm(), entry.getIndex()), entry.getContent());
-    }
-    context.topology().reload();
-    return ShardApplier.covers(applier.getAppliedPosition(), source);
   }
 
   private void rebuildFromSnapshot() throws IOException {

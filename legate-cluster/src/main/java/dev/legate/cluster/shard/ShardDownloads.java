@@ -112,7 +112,7 @@ final class ShardDownloads implements AutoCloseable {
             .build();
     return context
         .getChannel(source, NodeContext.CONTROL_CHANNEL)
-        .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(4));
+        .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(8));
   }
 
   /** Returns the shard's other holders, {@code preferredSource} first and the leader next. */

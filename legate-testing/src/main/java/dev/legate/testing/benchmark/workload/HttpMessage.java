@@ -14,7 +14,10 @@ import java.util.Map;
  * An HTTP/1.1 request or response, read with the least possible work. Header names are lowercase.
  */
 public record HttpMessage(String startLine, Map<String, String> headers, String body) {
-  /** Reads a message whose body, if any, has a length, is chunked or ends with the connection. Bytes map to Latin-1. */
+  /**
+   * Reads a message whose body, if any, has a length, is chunked or ends with the connection. Bytes
+   * map to Latin-1.
+   */
   public static HttpMessage read(InputStream input) throws IOException {
     String startLine = readLine(input);
     Map<String, String> headers = new HashMap<>();
@@ -32,7 +35,12 @@ public record HttpMessage(String startLine, Map<String, String> headers, String 
         body.write(input.readNBytes(chunkSize));
         input.skipNBytes(2);
       } while (chunkSize > 0);
-    } else if (startLine.startsWith("HTTP/") && !headers.containsKey("content-length") && "close".equals(headers.get("connection"))) { input.transferTo(body); } else { body.write(input.readNBytes(Integer.parseInt(headers.getOrDefault("content-length", "0"))));
+    } else if (startLine.startsWith("HTTP/")
+        && !headers.containsKey("content-length")
+        && "close".equals(headers.get("connection"))) {
+      input.transferTo(body);
+    } else {
+      body.write(input.readNBytes(Integer.parseInt(headers.getOrDefault("content-length", "0"))));
     }
     return new HttpMessage(startLine, headers, body.toString(ISO_8859_1));
   }

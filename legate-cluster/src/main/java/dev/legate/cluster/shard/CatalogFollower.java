@@ -1,0 +1,67 @@
+package dev.legate.cluster.shard;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ReadLogResponse;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Applies the metadata shard's committed entries on a node that is not one of its voters. */
+final class CatalogFollower {
+  private final NodeContext context;
+  private final ShardDownloads downloads;
+  private final ShardApplier applier;
+  private final Supplier<MemberStatus> sourceFinder;
+  private boolean busy;
+
+  CatalogFollower(
+      NodeContext context,
+      ShardDownloads downloads,
+      ShardApplier applier,
+      Supplier<MemberStatus> sourceFinder) {
+    this.context = context;
+    this.downloads = downloads;
+    this.applier = applier;
+    this.sourceFinder = sourceFinder;
+  }
+
+  /** Applies the next entries, and returns whether the topology is then known to be current. */
+  boolean advance() throws IOException {
+    if (busy) {
+      busy = false;
+      // While entries keep coming, all voters share the work, and nobody is asked who leads.
+      List<String> voters =
+          context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID).getMembersList();
+      if (!voters.isEmpty()) {
+        applyEntries(
+            downloads.readLog(
+                voters.get(Math.floorMod(context.nodeName().hashCode(), voters.size())),
+                applier.getAppliedPosition()));
+      }
+      return false;
+    }
+    MemberStatus source = sourceFinder.get();
+    ReadLogResponse response = downloads.readLog(source.getNode(), applier.getAppliedPosition());
+    if (response.getSnapshotRequired()) {
+      downloads.downloadSnapshot(source, applier);
+    }
+    applyEntries(response);
+    return ShardApplier.covers(applier.getAppliedPosition(), source);
+  }
+
+  private void applyEntries(ReadLogResponse response) throws IOException {
+    for (CommittedEntry entry : response.getEntriesList()) {
+      applier.apply(new LogPosition(entry.getTerm(), entry.getIndex()), entry.getContent());
+    }
+    context.topology().reload();
+    busy =
+        response.getEntriesCount() > 0
+            && !Placements.listHolders(
+                    context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID))
+                .contains(context.nodeName());
+  }
+}
