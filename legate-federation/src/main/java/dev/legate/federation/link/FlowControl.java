@@ -67,7 +67,7 @@ public final class FlowControl {
     };
   }
 
-  /** Moves a flow of backlog ahead of all that no user waits for, or back. */
+  /** Marks a flow of backlog as one that a user waits for, or removes the mark. */
   public void setUrgent(Flow flow, boolean urgent) {
     backlog.setUrgent(flow, urgent);
   }

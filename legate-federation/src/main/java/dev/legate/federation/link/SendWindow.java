@@ -1,5 +1,7 @@
 package dev.legate.federation.link;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.legate.federation.site.Tasks;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,8 +14,8 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Limits the rate of requests and the bytes in flight. Urgent flows go first, then the flow that
- * has sent the least, so that a large project cannot delay small ones.
+ * Limits the rate of requests and the bytes in flight. Urgent flows share half of the rate. In each
+ * half, the flow that has sent the least goes first, so a large project cannot delay small ones.
  */
 public final class SendWindow {
   /** A sequence of requests, such as one project's backlog. One thread sends at a time. */
@@ -33,17 +35,21 @@ public final class SendWindow {
 
   private record Waiter(Flow flow, boolean urgent, long sentBytes, long ticket, Condition turn) {}
 
+  private static final Comparator<Waiter> LEAST_SENT_FIRST =
+      Comparator.comparingLong(Waiter::sentBytes).thenComparingLong(Waiter::ticket);
+
+  /** Bounds what one half can catch up after the other had the window to itself. */
+  private static final long MAX_LEAD_BYTES = 2 << 20;
+
   private final ReentrantLock lock = new ReentrantLock();
-  private final NavigableSet<Waiter> queue =
-      new TreeSet<>(
-          Comparator.comparing((Waiter waiter) -> !waiter.urgent())
-              .thenComparingLong(Waiter::sentBytes)
-              .thenComparingLong(Waiter::ticket));
+  private final NavigableSet<Waiter> urgentQueue = new TreeSet<>(LEAST_SENT_FIRST);
+  private final NavigableSet<Waiter> ordinaryQueue = new TreeSet<>(LEAST_SENT_FIRST);
   private final Map<Flow, Waiter> waitersByFlow = new HashMap<>();
   private long bytesPerSecond;
   private long windowBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
   private long nextTicket;
+  private long urgentLeadBytes;
   private long nextSendNanos = System.nanoTime();
 
   SendWindow(long bytesPerSecond, long windowBytes) {
@@ -71,7 +77,7 @@ public final class SendWindow {
       flow.urgent = urgent;
       Waiter waiter = waitersByFlow.get(flow);
       if (waiter != null) {
-        queue.remove(waiter);
+        dequeue(flow);
         enqueue(flow, waiter.turn());
       }
     });
@@ -87,7 +93,7 @@ public final class SendWindow {
         long delayNanos = nextSendNanos - System.nanoTime();
         // A request larger than the window goes alone.
         boolean fits = getInFlightBytes() == 0 || byteCount <= windowBytes - getInFlightBytes();
-        if (!queue.first().flow().equals(flow) || !fits) {
+        if (!selectQueue().first().flow().equals(flow) || !fits) {
           turn.await();
         } else if (delayNanos > 0) {
           long _ = turn.awaitNanos(delayNanos);
@@ -98,7 +104,7 @@ public final class SendWindow {
     } catch (InterruptedException e) {
       throw Tasks.propagateInterrupt(e);
     } finally {
-      queue.remove(waitersByFlow.remove(flow));
+      dequeue(flow);
       signalFirstWaiter();
       lock.unlock();
     }
@@ -111,13 +117,29 @@ public final class SendWindow {
         Math.max(nextSendNanos, earliestNanos) + (long) (byteCount * 1e9 / bytesPerSecond);
     inFlightBytes.addAndGet(byteCount);
     flow.sentBytes.addAndGet(byteCount);
+    urgentLeadBytes =
+        Math.clamp(
+            urgentLeadBytes + (flow.urgent ? byteCount : -byteCount),
+            -MAX_LEAD_BYTES,
+            MAX_LEAD_BYTES);
     return () -> update(() -> inFlightBytes.addAndGet(-byteCount));
   }
 
   private void enqueue(Flow flow, Condition turn) {
     Waiter waiter = new Waiter(flow, flow.urgent, flow.sentBytes.get(), nextTicket++, turn);
     waitersByFlow.put(flow, waiter);
-    queue.add(waiter);
+    (waiter.urgent() ? urgentQueue : ordinaryQueue).add(waiter);
+  }
+
+  private void dequeue(Flow flow) {
+    Waiter waiter = requireNonNull(waitersByFlow.remove(flow));
+    (waiter.urgent() ? urgentQueue : ordinaryQueue).remove(waiter);
+  }
+
+  private NavigableSet<Waiter> selectQueue() {
+    boolean urgentTurn =
+        ordinaryQueue.isEmpty() || (!urgentQueue.isEmpty() && urgentLeadBytes <= 0);
+    return urgentTurn ? urgentQueue : ordinaryQueue;
   }
 
   private void update(Runnable change) {
@@ -131,6 +153,7 @@ public final class SendWindow {
   }
 
   private void signalFirstWaiter() {
+    NavigableSet<Waiter> queue = selectQueue();
     if (!queue.isEmpty()) {
       queue.first().turn().signal();
     }

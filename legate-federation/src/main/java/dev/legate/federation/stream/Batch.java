@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param after what the peer has applied before this batch
  */
 record Batch(VersionVector after, List<LoggedRecord> records) {
-  private static final int MAX_RECORD_COUNT = 64;
-  private static final long MAX_BYTES = 512 << 10;
+  private static final int MAX_RECORD_COUNT = 24;
+  private static final long MAX_BYTES = 256 << 10;
 
   /** Returns the first records that {@code after} does not cover, if there are any. */
   static Optional<Batch> readNext(LogView log, VersionVector after) {

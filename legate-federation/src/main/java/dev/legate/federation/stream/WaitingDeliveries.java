@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * records with its own; otherwise a busy project would advance by one delivery for each commit.
  */
 final class WaitingDeliveries {
-  /** Fits one Raft entry, so that no successor wakes early and submits its records again. */
-  private static final int MAX_GROUP_BYTES = 1 << 20;
+  /** Small, because live writes to the shard queue behind the commit of a group. */
+  private static final int MAX_GROUP_BYTES = 128 << 10;
 
   /** Compared by identity, because a retry can equal a delivery that still waits. */
   static final class Entry {

@@ -39,6 +39,19 @@ class SendWindowTest {
   }
 
   @Test
+  void urgentFlowYieldsAfterItsHalfOfTheRate() {
+    window.setUrgent(large, true);
+    wholeWindow.close();
+    Permit urgentBytes = window.acquire(large, 20 * WINDOW_BYTES);
+    enqueueRequest("large", large);
+    enqueueRequest("small", new Flow());
+
+    urgentBytes.close();
+
+    await().untilAsserted(() -> assertThat(admitted).containsExactly("small", "large"));
+  }
+
+  @Test
   void largerCreditAdmitsAWaitingRequest() {
     enqueueRequest("small", new Flow());
     assertThat(admitted).isEmpty();

@@ -57,7 +57,7 @@ final class UrgentWrites {
   }
 
   private void pushUntilFinal() {
-    local.push(cluster.replica());
+    local.push(cluster.replica(), "urgent");
     local.awaitVisible(cluster.primary());
   }
 
