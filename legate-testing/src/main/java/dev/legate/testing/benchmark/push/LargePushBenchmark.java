@@ -39,6 +39,7 @@ public final class LargePushBenchmark implements Callable<Integer> {
     options.confineClients();
     try (LegateServer server = new LegateServer(options, "-Xmx512m");
         WorkingCopy workingCopy = WorkingCopy.generate(options.createDirectory("client"), 100)) {
+      workingCopy.disableCompression();
       for (int i = 0; i < mebibytes / FILE_MEBIBYTES; i++) {
         workingCopy.commit(FILE_MEBIBYTES << 20);
       }
@@ -49,11 +50,13 @@ public final class LargePushBenchmark implements Callable<Integer> {
       System.out.println(
           "Small pushes before: " + OpenLoop.run(SMALL_PUSH_RATE, INTERVAL, smallPush));
       CompletableFuture<Void> largePush =
-          CompletableFuture.runAsync(() -> {
-            Stopwatch stopwatch = Stopwatch.createStarted();
-            workingCopy.push(remote, BRANCH);
-            System.out.printf("%d MiB acknowledged after %s%n", mebibytes, stopwatch);
-          });
+          CompletableFuture.runAsync(
+              () -> {
+                Stopwatch stopwatch = Stopwatch.createStarted();
+                workingCopy.push(remote, BRANCH);
+                System.out.printf("%d MiB acknowledged after %s%n", mebibytes, stopwatch);
+              },
+              Thread.ofPlatform()::start);
       while (!largePush.isCompletedExceptionally()
           && server.toPrimary(remote).createClient().listRefs(BRANCH).isEmpty()) {
         System.out.println(

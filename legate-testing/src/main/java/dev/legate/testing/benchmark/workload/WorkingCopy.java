@@ -52,6 +52,12 @@ public final class WorkingCopy implements Closeable {
     store(pack, "unpack-objects", "-q");
   }
 
+  /** Spares Git the minutes that it would spend on gigabytes of random bytes. */
+  public void disableCompression() {
+    git.run("config", "core.compression", "0");
+    git.run("config", "pack.window", "0");
+  }
+
   public void push(Remote remote, String refName) {
     git.run("push", remote.chooseUrlWithCredentials(), tip.id().name() + ":" + refName);
   }
