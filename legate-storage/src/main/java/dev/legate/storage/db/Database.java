@@ -87,8 +87,9 @@ public final class Database implements AutoCloseable {
             .setCreateMissingColumnFamilies(true)
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
             .setWriteBufferManager(track(new WriteBufferManager(cacheBytes / 2, cache)))
-            // The Raft log replays what a crash takes from the buffer, as after a power loss.
-            .setManualWalFlush(true)
+            // Manual flushing would save a system call per write, but with it RocksDB stays
+            // read-only after a full disk, until it is reopened (journal/library-audit.md).
+            .setManualWalFlush(false)
             .setMaxTotalWalSize(cacheBytes / 2)
             .setMaxBackgroundJobs(4)
             .setMaxOpenFiles(1024)
