@@ -1,7 +1,6 @@
 package dev.legate.server.merge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
@@ -24,7 +23,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.merge.MergeAlgorithm;
-import org.eclipse.jgit.merge.MergeFormatter;
+import org.eclipse.jgit.merge.MergeChunk;
 import org.eclipse.jgit.merge.MergeResult;
 import org.eclipse.jgit.treewalk.TreeWalk;
 
@@ -179,9 +178,25 @@ final class ThreeWayMerge {
     if (merge.containsConflicts()) {
       return Optional.empty();
     }
+    return Optional.of(inserter.insert(Constants.OBJ_BLOB, concatenateChunks(merge)));
+  }
+
+  /**
+   * Replaces JGit's formatter, which drops the final newline if both sides deleted a last line that
+   * had none.
+   */
+  private static byte[] concatenateChunks(MergeResult<RawText> merge) throws IOException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
-    new MergeFormatter().formatMerge(content, merge, List.of("base", "ours", "theirs"), UTF_8);
-    return Optional.of(inserter.insert(Constants.OBJ_BLOB, content.toByteArray()));
+    for (MergeChunk chunk : merge) {
+      RawText text = merge.getSequences().get(chunk.getSequenceIndex());
+      for (int index = chunk.getBegin(); index < chunk.getEnd(); index++) {
+        text.writeLine(content, index);
+        if (index < text.size() - 1 || !text.isMissingNewlineAtEnd()) {
+          content.write('\n');
+        }
+      }
+    }
+    return content.toByteArray();
   }
 
   /** Returns the value that differs from {@code base}, or empty if two different values do. */

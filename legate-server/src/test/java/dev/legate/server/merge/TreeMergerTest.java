@@ -100,6 +100,15 @@ class TreeMergerTest {
     assertThat(tryMerge(ours, theirs)).isPresent().isEqualTo(mergeWithGit(ours, theirs));
   }
 
+  @Test
+  void keepsFinalNewlineIfBothSidesDeleteAnUnterminatedLastLine() throws IOException {
+    ObjectId base = insertCommit(createPair("a\nb\nc", ""));
+    ObjectId ours = insertCommit(createPair("a\nb\n", ""), base);
+    ObjectId theirs = insertCommit(createPair("b\n", ""), base);
+
+    assertThat(tryMerge(ours, theirs)).isPresent().isEqualTo(mergeWithGit(ours, theirs));
+  }
+
   private Optional<ObjectId> tryMerge(ObjectId ours, ObjectId theirs) throws IOException {
     try {
       return Optional.of(new TreeMerger(reader, inserter).mergeCommits(ours, theirs));
