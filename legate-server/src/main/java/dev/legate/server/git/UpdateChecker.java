@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import com.google.common.base.CharMatcher;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
@@ -21,7 +19,7 @@ final class UpdateChecker {
   /** Returns the update for {@code command}, or throws its refusal. */
   static RefUpdate.Builder check(RevWalk walk, RefCommand command) throws IOException {
     String name = command.name();
-    if (!Repository.isValidRefName(name) || CharMatcher.javaIsoControl().matchesAnyOf(name)) {
+    if (!RefFormat.isValidName(name)) {
       throw new RefusedException(Code.INVALID, "not a valid ref name; see git-check-ref-format(1)");
     }
     RefUpdate.Builder update = RefUpdate.newBuilder().setName(name);

@@ -2,7 +2,6 @@ package dev.legate.server.repository;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
-import com.google.common.base.CharMatcher;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Push;
@@ -13,9 +12,9 @@ import dev.legate.core.stream.LogView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.RefFormat;
 import dev.legate.server.http.HttpError;
 import java.util.Optional;
-import org.eclipse.jgit.lib.Repository;
 
 /** Updates one ref with the same command, and so under the same rules, as a push. */
 final class RefWriter {
@@ -40,8 +39,7 @@ final class RefWriter {
     ProjectAccess access = request.context().access();
     access.require(Permission.WRITE);
     String name = update.getName();
-    if (!Repository.isValidRefName(name)
-        || CharMatcher.javaIsoControl().matchesAnyOf(name)
+    if (!RefFormat.isValidName(name)
         || RefNames.isUpload(name)) {
       throw HttpError.invalid("Not a valid ref name: " + name);
     }
