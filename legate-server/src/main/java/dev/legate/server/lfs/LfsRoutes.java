@@ -2,6 +2,8 @@ package dev.legate.server.lfs;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.AccessRule;
@@ -96,12 +98,20 @@ final class LfsRoutes {
   }
 
   private void upload(RequestContext request) throws IOException {
-    service.upload(
-        request.access(),
-        request.requestId(),
-        request.pathParam("oid"),
-        request.pathParamAsLong("size"),
-        request.openBody());
+    try {
+      service.upload(
+          request.access(),
+          request.requestId(),
+          request.pathParam("oid"),
+          request.pathParamAsLong("size"),
+          request.openBody());
+    } catch (RefusedException e) {
+      // git-lfs does not count status 422 as a failed upload, and lets Git push the ref anyway.
+      if (e.getRefusal().getCode() == Refusal.Code.INVALID) {
+        throw HttpError.badRequest(e.getRefusal().getMessage());
+      }
+      throw e;
+    }
   }
 
   private void download(RequestContext request) throws IOException {

@@ -39,8 +39,7 @@ final class RefWriter {
     ProjectAccess access = request.context().access();
     access.require(Permission.WRITE);
     String name = update.getName();
-    if (!RefFormat.isValidName(name)
-        || RefNames.isUpload(name)) {
+    if (!RefFormat.isValidName(name) || RefNames.isUpload(name)) {
       throw HttpError.invalid("Not a valid ref name: " + name);
     }
     requireAccepted(

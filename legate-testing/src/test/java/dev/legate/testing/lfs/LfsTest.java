@@ -16,6 +16,7 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +81,22 @@ class LfsTest {
     assertThat(put(api, path, Arrays.copyOf(content, 10)).errorMessage()).contains("shorter");
     assertThat(requestBatch(api, project, "download").json().at("/objects/0/error/code").asInt())
         .isEqualTo(404);
+  }
+
+  @Test
+  void pushFailsIfItsObjectIsRefused() throws IOException {
+    StockGit git = initialize("work", site.remoteUrl(user, project));
+    git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    String tip = git.commitFile("model.bin", content, "Add a model");
+    String oid = computeOid();
+    Files.write(
+        git.directory().resolve(".git/lfs/objects", oid.substring(0, 2), oid.substring(2, 4), oid),
+        new byte[content.length]);
+    git.run("config", "lfs.transfer.maxretries", "1");
+
+    var _ = git.tryRun("push", "origin", "HEAD:refs/heads/" + site.name() + "/model");
+
+    assertThat(git.listRemoteRefs("origin")).doesNotContainValue(tip);
   }
 
   @Test
