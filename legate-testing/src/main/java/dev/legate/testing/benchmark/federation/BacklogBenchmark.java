@@ -26,6 +26,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,6 +37,7 @@ import picocli.CommandLine.Option;
     description = "Draining after a cut. Naive: --set federation.throttleBacklog=false")
 public final class BacklogBenchmark extends FederationBenchmark {
   private static final String STATUS_PATH = "/api/legate/v1/status";
+  private static final int MAX_OWNER_COUNT = 20;
   private static final int UPDATES_PER_BRANCH = 25;
   private static final int MONOREPO_FILE_COUNT = 1000;
   private static final int MAX_PUSH_BYTES = 10_000_000;
@@ -115,11 +118,19 @@ public final class BacklogBenchmark extends FederationBenchmark {
   }
 
   private List<TestProject> createProjects(TestCluster cluster, TestUser user) {
-    List<TestProject> projects = Parallel.map(projectCount, _ -> cluster.createProject(user));
+    // A server limits the concurrent requests of one user.
+    List<TestUser> owners =
+        Parallel.map(Math.min(projectCount, MAX_OWNER_COUNT), _ -> cluster.createUser("owner"));
+    IntFunction<TestUser> getOwner = index -> owners.get(index % owners.size());
+    List<TestProject> projects =
+        Parallel.map(projectCount, index -> cluster.createProject(getOwner.apply(index), user));
     List<Remote> remotes =
-        projects.stream()
-            .map(
-                project -> createRemote(cluster.primary(), "/" + project.fullName() + ".git", user))
+        IntStream.range(0, projectCount)
+            .mapToObj(index ->
+                createRemote(
+                    cluster.primary(),
+                    "/" + projects.get(index).fullName() + ".git",
+                    getOwner.apply(index)))
             .toList();
     Dataset dataset = Dataset.create(remotes, cluster.primary().name(), MONOREPO_FILE_COUNT);
     cluster.awaitConvergence();
