@@ -1,0 +1,65 @@
+# The history checker, and what it found
+
+The checker was written without reading the server's code, from the promises and the public API alone. An architecture
+rule keeps it from importing server classes. docs/testing.md describes it and has the current results.
+
+## Design
+
+A general linearizability search is exponential, and Legate is not linearizable across sites anyway. Instead every
+pushed commit, review title and comment body is unique, so each observed value names one write, and the final ref
+history gives the version order. Each check is then a sweep over operations sorted by time.
+
+Partitions inside a site needed a way to tell the source of a connection, although Raft members share one list of
+addresses. Network namespaces need root. Each node instead gets its own hosts file, which resolves its peers to a loopback
+address that only it uses, and the emulator listens there.
+
+## Bugs in Legate
+
+| Found by | Bug | Fix |
+|---|---|---|
+| P5, 6 times in 51 faults | A lease grant at the primary answered 200 during the first 3 s of a silent cut. The administrator was told that Bangalore owned a scope that nobody could write. | An explicit grant waits for the new owner, or ends as outcome unknown. |
+| Recovery, in 2 of 2 six-minute runs with a short Raft log | Permanent outage of a shard. When both followers needed a snapshot, each left the group to download it, the download required a confirmed leader, and no leader could be confirmed without them. | Any recovered member serves snapshots. |
+| P6, 3 times in about 500,000 operations | Stock Git reported a rejection for a push that took effect. The node died after committing, libcurl silently repeated the POST because a reused connection had closed without a response, and the next node refused the repeat. The in-process client never retries, so it could not have found this. | The advertisement closes its connection, and the response begins before the push is proposed. |
+| The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
+
+The repeated POST is too rare to confirm the fix by absence: with the mix changed to mostly stock Git, five minutes gave
+no violation either before or after it. The evidence for the cause is that all three cases were stock Git, and that in
+the two whose fault times were compared, a node died during the request.
+
+During the second bug, `/readyz` stayed 200 on all three nodes, by design. The injector had trusted it, so it now also
+requires that no replica reports a problem.
+
+## Planted bugs
+
+Each was compiled in a scratch directory and put ahead of the real classes. The first five ran the CI schedule once (12
+clients, about 14 faults and 3,000 operations). The last ran on separate machines with three whole-site power losses.
+
+| Planted bug | Violations | Caught by |
+|---|---|---|
+| No deduplication of request IDs | 21 | P1: a comment applied more than once |
+| Git reads from a follower without a read index | 6 | P4: a stale read of a ref |
+| A granted number block does not advance the cursor | 211 | P3: a review number issued twice; P1: lost writes, no convergence |
+| No ownership check | 354 | P1: acknowledged pushes lost, no convergence; P4: a history that is not a prefix |
+| No recovery guard | 70 | P1: acknowledged pushes, reviews and a merge lost; P3: IDs issued twice |
+| The Raft log is never synced | 523 | P1: acknowledged pushes lost; P3; P4 |
+
+Two first attempts were not caught:
+
+- Removing the two ownership checks on the push path changed nothing that a client could call wrong. The invariant in
+  the code that applies a change refused 110 writes. All three had to go.
+- Ratis's unsafe flush, which acknowledges first and syncs right afterwards, lost nothing in three whole-site power
+  losses. A sync took under a millisecond there. So the checker shows that the log is synced, but would need slow disks
+  or far more power losses to show that the sync precedes the acknowledgement.
+
+## Bugs in the harness
+
+- Cluster ports were 20000 to 31000, below Linux's default ephemeral range. On hosts whose range starts at 16384, a
+  client socket took a killed node's port and the node could not restart. That ended the first one-hour run after four
+  minutes. Ports are now below 16384.
+- The first run with power loss reported 46 requests that did not end, and nothing else. Each was in flight at a power
+  loss: the machine sends no reset, and Java's HTTP client has no TCP keepalive. The two-minute limit is unchanged.
+  Clients now connect through a balancer that probes its connections, which still exposes a live server that hangs.
+- On two cores, the heartbeats of the idle shared test cluster took one core, which starved tests with their own
+  cluster. It is now paused while another cluster runs.
+- A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
+  from first start to restart. That did not justify a training run for each build.
