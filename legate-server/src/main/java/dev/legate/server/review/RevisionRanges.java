@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.legate.core.proto.Revision;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -72,7 +73,23 @@ public final class RevisionRanges {
       walk.setRetainBody(false);
       walk.setRevFilter(RevFilter.MERGE_BASE);
       walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
-      return Lists.newArrayList(walk).stream().map(RevCommit::copy).toList();
+      return removeAncestors(
+          reader, Lists.newArrayList(walk).stream().map(RevCommit::copy).toList());
     }
+  }
+
+  /** With equal or skewed commit times, JGit can return an ancestor of a merge base as another. */
+  private static List<ObjectId> removeAncestors(ObjectReader reader, List<ObjectId> candidates)
+      throws IOException {
+    List<ObjectId> bases = new ArrayList<>(candidates);
+    for (ObjectId candidate : candidates) {
+      for (ObjectId other : candidates) {
+        if (!other.equals(candidate) && isAncestor(reader, candidate, other)) {
+          bases.remove(candidate);
+          break;
+        }
+      }
+    }
+    return bases;
   }
 }

@@ -1,0 +1,52 @@
+package dev.legate.server.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.TreeFormatter;
+import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevisionRangesTest {
+  @Test
+  void mergeBasesExcludeAnAncestorWithALaterCommitTime(@TempDir Path directory) throws IOException {
+    try (Repository repository =
+        new FileRepositoryBuilder().setGitDir(directory.toFile()).setBare().build()) {
+      repository.create(true);
+      try (ObjectInserter inserter = repository.newObjectInserter();
+          ObjectReader reader = inserter.newReader()) {
+        ObjectId root = insertCommit(inserter, 100);
+        ObjectId base = root;
+        for (int epochSecond = 1; epochSecond <= 5; epochSecond++) {
+          base = insertCommit(inserter, epochSecond, base);
+        }
+        ObjectId head = insertCommit(inserter, 200, base, root);
+        ObjectId target = insertCommit(inserter, 201, base, root);
+
+        assertThat(RevisionRanges.listMergeBases(reader, head, target)).containsExactly(base);
+      }
+    }
+  }
+
+  private static ObjectId insertCommit(
+      ObjectInserter inserter, int epochSecond, ObjectId... parents) throws IOException {
+    CommitBuilder commit = new CommitBuilder();
+    commit.setTreeId(inserter.insert(new TreeFormatter()));
+    commit.setParentIds(parents);
+    commit.setAuthor(
+        new PersonIdent(
+            "Asha", "asha@example.com", Instant.ofEpochSecond(epochSecond), ZoneOffset.UTC));
+    commit.setCommitter(commit.getAuthor());
+    return inserter.insert(commit);
+  }
+}
