@@ -33,5 +33,3 @@ with the behavior of stock Git. It reviewed the use of Ratis and gRPC from Legat
   where Git sent 15. `RelativeDepth` uses the greatest depth that it reaches, and a smaller absolute
   depth could cut history that the client has. An exact answer needs a replacement for JGit's
   computation of the boundary.
-- `RefListingCache` assumes that a project's ref generation never decreases. A forced recovery could
-  lower it under a node that keeps running. This was not reproduced.
