@@ -16,7 +16,6 @@ import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
-import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
 import java.util.List;
@@ -49,10 +48,6 @@ public final class CommentService {
     PublishComments prepared =
         store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch));
     boolean votes = prepared.getVerdict() != Verdict.NO_VERDICT;
-    // A writer's vote counts, so a credential that is limited to reading must not cast it.
-    if (votes && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
-      access.require(Permission.WRITE);
-    }
     CommandResult result;
     try {
       result =

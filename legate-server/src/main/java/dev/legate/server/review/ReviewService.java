@@ -13,7 +13,6 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
-import dev.legate.server.auth.TokenScope;
 import java.io.IOException;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
@@ -107,7 +106,6 @@ public final class ReviewService {
   }
 
   private void requireAuthorOrWriter(ProjectAccess access, int number) {
-    access.principal().requireScope(TokenScope.REPO);
     if (!access.has(Permission.WRITE)
         && store.getReview(access, number).getAuthor().getId() != access.principal().id()) {
       access.require(Permission.WRITE);

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request that was authorized before a revocation takes no input after it. */
 class RevocationDuringRequestTest {
+  private static final String LIST_REFS = "0014command=ls-refs\n0001000csymrefs\n000bunborn\n0000";
   private static final String REFUSAL = "revoked during the request";
 
   private final TestCluster cluster = TestCluster.shared();
@@ -53,9 +54,15 @@ class RevocationDuringRequestTest {
 
     try (Writer input = session.outputWriter(UTF_8)) {
       await().atMost(TestCluster.TIMEOUT).until(() -> Files.size(output) > 0);
+      awaitRevalidationDue();
+      input.write(LIST_REFS);
+      input.flush();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> Files.readString(output).contains("unborn HEAD"));
       admin.put("/api/v3/users/" + writer.login() + "/suspended", null);
       awaitRevalidationDue();
-      input.write("0014command=ls-refs\n0000");
+      input.write(LIST_REFS);
     }
 
     assertThat(session.onExit()).succeedsWithin(TestCluster.TIMEOUT);

@@ -1,0 +1,40 @@
+# Checking access control
+
+## The route matrix
+
+`RouteTableTest` reads the route table of a real node and calls every route, and the SSH commands, with
+insufficient credentials: none, a non-member, a reader, a suspended and a locally suspended user, an expired
+token, and tokens with only `user`, `read:repo` or an administrator's `repo` scope. Sessions are opened before
+the suspension or expiry. It runs at both sites and on a node that proxies the project. Public routes and the
+writes that a reader may make are explicit lists, so a new route is expected to refuse. The two single sign-on
+routes exist only with a provider, and are left to `SingleSignOnTest`.
+
+The matrix found no fault: `Routes` cannot register a route without a rule. All four faults were behind
+the rules and came from reading the code. Each one's test fails on the code before its fix.
+
+## Faults
+
+| Fault | Fix | Test |
+|---|---|---|
+| A request was authorized once. A suspended user kept fetching through an open SSH session, and a delayed body completed a push or a REST write after a revocation. | `Revalidator` repeats the authorization as input arrives, at most once a second, so a short request reads only the clock. A check for each fetch command would have missed pushes and REST. | `RevocationDuringRequestTest` |
+| A writer could revert commits of a protected branch unseen. Adding the target's tip as a second parent of an approved commit left its diff and its approval unchanged, and the merge undid everything between the two parents. A branch with two merge bases did the same. | In these two cases, the merge must equal the diff applied to the target. Requiring that of every merge would refuse stacked branches whose parent has merged. | `MergeAuthorizationTest` |
+| Merge when ready still merged for a locally suspended user, because the target's owner cannot see another site's suspensions. | The requesting site cancels the request. | `MergeAuthorizationTest` |
+| A member who was removed from an organization kept direct grants, including `admin` in every project that they had created. | Leaving removes the grants in the organization's projects. | `AccessControlTest` |
+
+**Wrong guess.** A `read:repo` token seemed able to cast a writer's approval, because votes are counted by the
+user's permission. Its test passed without the fix: `ReviewStore` already requires the scope for every write.
+The fix was removed again.
+
+## Read without a finding
+
+Comments, hooks, keys, tokens, drafts and LFS objects are looked up under their project or user. The fetch cache
+is keyed by project, and the diff cache is reached only after the caller's reader has parsed both commits. Search
+filters before it counts. An `Idempotency-Key` is hashed with the user, the method and the path. REST ref
+writes use the push command, and so its protection. Retargeting ends approvals and requests to merge when ready.
+
+## Limits of the design
+
+- The required approval is from anyone but the review's author. A writer can push to a colleague's review, approve
+  that revision and merge it.
+- A token with the `user` scope can create tokens and keys that outlive it, though with no more scopes.
+- A token of any scope reads the user directory and the members of its user's organizations.
