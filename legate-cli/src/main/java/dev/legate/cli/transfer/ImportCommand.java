@@ -3,13 +3,16 @@ package dev.legate.cli.transfer;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.cli.transfer.ImportSources.Source;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -87,7 +90,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     List<Source> sources = collectSources();
     RestClient api = options.createClient();
-    requireOwners(api, sources);
+    Map<String, String> errorsByOwner = prepareOwners(api, sources);
     // A clone's configuration holds the source's URL, which may contain credentials.
     Files.createDirectories(
         workDirectory,
@@ -100,6 +103,11 @@ public final class ImportCommand implements Callable<Integer> {
     var report = new ImportReport(sources.size(), options.getErr());
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Source source : sources) {
+        String ownerError = errorsByOwner.get(source.project().owner());
+        if (ownerError != null) {
+          report.addFailure(source, ownerError);
+          continue;
+        }
         executor.execute(() -> {
           try {
             report.addResult(
@@ -127,6 +135,8 @@ public final class ImportCommand implements Callable<Integer> {
       }
     } catch (CharacterCodingException e) {
       throw new CommandException("--list %s is not UTF-8 text".formatted(listFile), e);
+    } catch (NoSuchFileException e) {
+      throw new CommandException(e.getFile() + " does not exist", e);
     } catch (IOException e) {
       throw new CommandException("Cannot read the sources: " + e, e);
     }
@@ -136,7 +146,9 @@ public final class ImportCommand implements Callable<Integer> {
     return sources.toList();
   }
 
-  private void requireOwners(RestClient api, List<Source> sources) {
+  /** Creates the missing owners, and returns an error for each login that the server refuses. */
+  private Map<String, String> prepareOwners(RestClient api, List<Source> sources) {
+    Map<String, String> errorsByOwner = new HashMap<>();
     String caller = api.get("/api/v3/user").path("login").asText();
     for (String login :
         sources.stream().map(source -> source.project().owner()).distinct().toList()) {
@@ -147,7 +159,15 @@ public final class ImportCommand implements Callable<Integer> {
         throw new CommandException(
             "The owner %s does not exist; create it or pass --create-owners".formatted(login));
       }
-      api.post("/api/v3/admin/organizations", Map.of("login", login, "admin", caller));
+      RestResponse response =
+          api.send("POST", "/api/v3/admin/organizations", Map.of("login", login, "admin", caller));
+      if (response.status() == 422) {
+        errorsByOwner.put(
+            login, response.errorMessage() + "; pass --owner or rename it in a --list file");
+      } else {
+        response.requireSuccess();
+      }
     }
+    return errorsByOwner;
   }
 }

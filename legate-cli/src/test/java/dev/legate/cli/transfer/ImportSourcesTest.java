@@ -43,6 +43,19 @@ class ImportSourcesTest {
   }
 
   @Test
+  void ignoresTrailingComments() throws IOException {
+    var sources = new ImportSources(null);
+    sources.addList(
+        Files.writeString(
+            directory.resolve("list"),
+            "https://example.com/a/b #large\nhttps://example.com/c acme/c # renamed\n"));
+
+    assertThat(sources.toList())
+        .extracting(ImportSources.Source::formatProject)
+        .containsExactly("a/b", "acme/c");
+  }
+
+  @Test
   void refusesCollidingNamesWithoutShowingCredentials() throws IOException {
     Path list =
         Files.writeString(

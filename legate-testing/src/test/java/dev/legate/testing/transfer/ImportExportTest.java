@@ -142,6 +142,25 @@ class ImportExportTest {
             "the project exists");
   }
 
+  @Test
+  void importsOtherSourcesIfOwnerLoginIsReserved() {
+    createSource("api/gateway.git", "--bare");
+    createSource(user.login() + "-org/app.git", "--bare");
+
+    ProcessResult result =
+        site.runCli(
+            cluster.admin(),
+            "project",
+            "import",
+            "--create-owners",
+            "--work-dir=" + directory.resolve("work"),
+            directory.resolve("sources").toString());
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stdout()).contains("1 imported, 0 unchanged, 1 failed");
+    assertThat(result.stderr()).contains("api/gateway: failed: login is reserved", "--list");
+  }
+
   private StockGit createSource(String path, String... options) {
     StockGit git = StockGit.inDirectory(directory.resolve("sources", path));
     git.run(ObjectArrays.concat("init", options));
