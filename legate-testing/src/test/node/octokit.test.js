@@ -166,6 +166,20 @@ test("writes refs and files under the rules of a push", async () => {
   await assert.rejects(git.deleteRef({ ...project, ref: "heads/main" }), { status: 403 });
 });
 
+test("refuses protection options that would not be enforced", async () => {
+  await assert.rejects(
+    repos.updateBranchProtection({
+      ...project,
+      branch: "main",
+      required_status_checks: { strict: true, contexts: ["ci"] },
+      required_pull_request_reviews: null,
+      enforce_admins: true,
+      restrictions: null,
+    }),
+    { status: 422, message: /enforce_admins, strict/ },
+  );
+});
+
 test("reviews and merges a pull request", async () => {
   await repos.updateBranchProtection({
     ...project,

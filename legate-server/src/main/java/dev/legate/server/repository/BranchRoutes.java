@@ -34,7 +34,7 @@ final class BranchRoutes {
     }
   }
 
-  record RequiredStatuses(List<String> contexts, List<StatusCheck> checks) {
+  record RequiredStatuses(List<String> contexts, List<StatusCheck> checks, boolean strict) {
     RequiredStatuses {
       contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
       checks = List.copyOf(requireNonNullElse(checks, List.of()));
@@ -42,7 +42,7 @@ final class BranchRoutes {
   }
 
   private record RequiredReviews(
-      @Nullable Integer requiredApprovingReviewCount, boolean requireCodeOwnerReviews) {}
+      @Nullable Integer requiredApprovingReviewCount, boolean requireCodeOwnerReviews, boolean requireLastPushApproval) {}
 
   private record ProtectionBody(
       @Nullable RequiredStatuses requiredStatusChecks,
@@ -50,7 +50,35 @@ final class BranchRoutes {
       @Nullable Map<String, Object> restrictions,
       boolean allowForcePushes,
       boolean allowDeletions,
-      boolean lockBranch) {}
+      boolean lockBranch,
+      boolean blockCreations,
+      boolean enforceAdmins,
+      boolean requiredLinearHistory,
+      boolean requiredConversationResolution,
+      boolean requiredSignatures) {
+
+    /** Returns the enabled options that no protection rule can enforce. */
+    List<String> listUnsupportedOptions() {
+      return Stream.of(
+              Map.entry("restrictions", restrictions != null),
+              Map.entry("allow_force_pushes", allowForcePushes),
+              Map.entry("allow_deletions", allowDeletions),
+              Map.entry("lock_branch", lockBranch),
+              Map.entry("block_creations", blockCreations),
+              Map.entry("enforce_admins", enforceAdmins),
+              Map.entry("required_linear_history", requiredLinearHistory),
+              Map.entry("required_conversation_resolution", requiredConversationResolution),
+              Map.entry("required_signatures", requiredSignatures),
+              Map.entry("strict", requiredStatusChecks != null && requiredStatusChecks.strict()),
+              Map.entry(
+                  "require_last_push_approval",
+                  requiredPullRequestReviews != null
+                      && requiredPullRequestReviews.requireLastPushApproval()))
+          .filter(Map.Entry::getValue)
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+  }
 
   BranchRoutes(ProtectionService protection) {
     this.protection = protection;
@@ -107,12 +135,9 @@ final class BranchRoutes {
 
   private void putProtection(RequestContext request) {
     ProtectionBody body = request.readBody(ProtectionBody.class);
-    if (body.restrictions() != null
-        || body.allowForcePushes()
-        || body.allowDeletions()
-        || body.lockBranch()) {
-      throw HttpError.invalid(
-          "restrictions, allow_force_pushes, allow_deletions and lock_branch are not supported");
+    List<String> unsupportedOptions = body.listUnsupportedOptions();
+    if (!unsupportedOptions.isEmpty()) {
+      throw HttpError.invalid("protection options are not supported: " + String.join(", ", unsupportedOptions));
     }
     ProtectionRule.Builder rule =
         ProtectionRule.newBuilder().setPattern(request.pathParam("branch"));
