@@ -8,6 +8,8 @@
   </appender>
 
   <logger name="dev.legate" level="${LEGATE_LOG_LEVEL:-INFO}"/>
+  <!-- Warns at each start that the Vector API is off. The search index has no vectors. -->
+  <logger name="org.apache.lucene.internal.vectorization" level="ERROR"/>
 
   <root level="${LEGATE_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="stderr"/>

@@ -121,6 +121,13 @@ class NodeLifecycleTest {
         .doesNotContain(user.token(), cluster.admin().token());
   }
 
+  @Test
+  void logHasNoUnstructuredLibraryOutput() {
+    assertThat(cluster.process(cluster.primary().node(0)).getLogFile())
+        .content()
+        .doesNotContainPattern("(?m)^(INFO|WARNING|SEVERE): ");
+  }
+
   private static void pushAndReadWhile(AtomicBoolean condition, StockGit git) {
     for (int version = 0; condition.get(); version++) {
       String commitId = git.commitFile("file", "Version " + version, "Change the file");
