@@ -68,7 +68,11 @@ final class ImportSources {
     List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       List<String> fields =
-          Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToStream(lines.get(index)).takeWhile(field -> !field.startsWith("#")).toList();
+          Splitter.on(CharMatcher.whitespace())
+              .omitEmptyStrings()
+              .splitToStream(lines.get(index))
+              .takeWhile(field -> !field.startsWith("#"))
+              .toList();
       if (fields.isEmpty()) {
         continue;
       }

@@ -40,7 +40,7 @@ record CommentInput(
         .findFirst()
         .orElseThrow(() ->
             HttpError.invalid(
-                "commit_id %s is not the head of a revision of review #%d"
+                "commit_id %s is not the full 40-digit ID of a revision of review #%d"
                     .formatted(commitId, review.getNumber())));
   }
 

@@ -42,7 +42,9 @@ final class BranchRoutes {
   }
 
   private record RequiredReviews(
-      @Nullable Integer requiredApprovingReviewCount, boolean requireCodeOwnerReviews, boolean requireLastPushApproval) {}
+      @Nullable Integer requiredApprovingReviewCount,
+      boolean requireCodeOwnerReviews,
+      boolean requireLastPushApproval) {}
 
   private record ProtectionBody(
       @Nullable RequiredStatuses requiredStatusChecks,
@@ -137,7 +139,8 @@ final class BranchRoutes {
     ProtectionBody body = request.readBody(ProtectionBody.class);
     List<String> unsupportedOptions = body.listUnsupportedOptions();
     if (!unsupportedOptions.isEmpty()) {
-      throw HttpError.invalid("protection options are not supported: " + String.join(", ", unsupportedOptions));
+      throw HttpError.invalid(
+          "protection options are not supported: " + String.join(", ", unsupportedOptions));
     }
     ProtectionRule.Builder rule =
         ProtectionRule.newBuilder().setPattern(request.pathParam("branch"));

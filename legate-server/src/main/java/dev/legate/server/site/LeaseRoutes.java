@@ -3,6 +3,7 @@ package dev.legate.server.site;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 
+import com.google.common.base.CharMatcher;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -56,15 +57,16 @@ final class LeaseRoutes {
     routes.post(LEASES_PATH + "/unpin", administrator, this::unpinLease);
   }
 
-  /** Accepts a branch name or prefix with or without {@code refs/heads/}. */
+  /** Accepts a branch name or prefix with or without {@code refs/heads/} and a final slash. */
   static String parseScope(@Nullable String name) {
     if (name == null || name.isEmpty()) {
       throw HttpError.invalid("scope is required");
     }
+    String trimmed = CharMatcher.is('/').trimTrailingFrom(name);
     String scope =
-        name.startsWith("refs/") || name.matches("reviews/\\d+")
-            ? name
-            : RefNames.BRANCH_PREFIX + name;
+        trimmed.startsWith("refs/") || trimmed.matches("reviews/\\d+")
+            ? trimmed
+            : RefNames.BRANCH_PREFIX + trimmed;
     if (scope.length() > RefNames.MAX_LENGTH || !Repository.isValidRefName(scope)) {
       throw HttpError.invalid("scope \"%s\" is not a valid ref name or prefix".formatted(name));
     }

@@ -155,7 +155,7 @@ class ForwardingTest {
   void pinKeepsANewBranchAtItsSite() {
     TrackedBranch pinned = new TrackedBranch(user, project, "release/next");
     bangalore
-        .runCli(user, "lease", "pin", project.fullName(), "release", "frankfurt")
+        .runCli(user, "lease", "pin", project.fullName(), "release/", "frankfurt")
         .requireSuccess();
 
     pinned.push(bangalore);
