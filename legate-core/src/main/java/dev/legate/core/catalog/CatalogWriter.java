@@ -26,6 +26,9 @@ import java.util.Optional;
 final class CatalogWriter {
   private static final long ALL_RESOURCES = 0;
 
+  /** The team ID of a membership in the organization itself. */
+  private static final long ALL_MEMBERS = 0;
+
   private final ChangeContext context;
   private final CatalogView catalog;
 
@@ -72,6 +75,8 @@ final class CatalogWriter {
         putRevocation(account.getId(), ALL_RESOURCES, "user_suspended");
       } else if (previous.getSiteAdmin() && !account.getSiteAdmin()) {
         putRevocation(account.getId(), ALL_RESOURCES, "user_demoted");
+      } else if (account.getMemberRoleValue() < previous.getMemberRoleValue()) {
+        putRevocation(ALL_MEMBERS, account.getId(), "member_role_reduced");
       }
     } else if (change.hasGrant()) {
       Grant grant = change.getGrant();

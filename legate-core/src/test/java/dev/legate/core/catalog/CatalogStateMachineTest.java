@@ -23,6 +23,7 @@ import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.proto.UpdateProject;
@@ -190,6 +191,22 @@ class CatalogStateMachineTest {
         .containsExactlyElementsOf(names.stream().sorted().toList());
     assertThat(catalog.streamProjectsById(0).map(Project::getName))
         .containsExactlyElementsOf(names);
+  }
+
+  @Test
+  void recordsRevocationOnlyWhenMemberRoleIsLowered() {
+    long organizationId = createOrganization();
+    for (Grant.Role role : List.of(Grant.Role.WRITE, Grant.Role.READ)) {
+      execute(
+          CatalogCommand.newBuilder()
+              .setUpdateAccount(
+                  UpdateAccount.newBuilder().setId(organizationId).setMemberRole(role)));
+    }
+    long teamId = catalog.listMemberships(adminId, organizationId).getFirst().getTeamId();
+
+    assertThat(catalog.listRevocationsAfter(teamId, 0))
+        .extracting(Revocation::getReason)
+        .containsExactly("member_role_reduced");
   }
 
   private void createFirstAdmin(String login) {
