@@ -21,7 +21,12 @@ public final class SharedCall<T> {
   }
 
   /** Runs the call on this thread if none is in progress, and otherwise joins the next one. */
-  public CompletableFuture<T> runOrJoin() {
+  public CompletableFuture<T> runOrJoin() { return executeOrJoin(Runnable::run); }
+
+/** Like {@link #runOrJoin}, but never blocks. */
+public CompletableFuture<T> startOrJoin() { return executeOrJoin(executor); }
+
+private CompletableFuture<T> executeOrJoin(Executor firstExecutor) {
     synchronized (this) {
       if (running) {
         if (next == null) {
@@ -31,8 +36,7 @@ public final class SharedCall<T> {
       }
       running = true;
     }
-    CompletableFuture<T> result = new CompletableFuture<>();
-    runCall(result);
+    CompletableFuture<T> result = new CompletableFuture<>(); firstExecutor.execute(() -> runCall(result));
     return result;
   }
 

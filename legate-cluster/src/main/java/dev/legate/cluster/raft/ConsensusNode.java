@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.concurrent.SharedCall;
+import java.util.concurrent.CompletableFuture;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.proto.MemberStatus;
@@ -23,13 +25,16 @@ public final class ConsensusNode implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(ConsensusNode.class);
 
-  private final NodeSettings settings;
+  private record Member(String node, int groupId) {}
+
+private final NodeSettings settings;
   private final ClusterConfig config;
   private final PeerDirectory peers;
   private final PeerClient client;
   private final PeerServer server;
   private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
-  // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
+  private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls = new ConcurrentHashMap<>();
+// Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
 
@@ -90,7 +95,12 @@ public final class ConsensusNode implements AutoCloseable {
     client.close();
   }
 
-  ClusterConfig config() {
+  /** Polls do not wait for a slow member, so without sharing their calls would pile up on it. */
+CompletableFuture<Optional<MemberStatus>> requestStatus(String node, int groupId) {
+return statusCalls.computeIfAbsent(new Member(node, groupId), _ -> new SharedCall<>(() -> tryFetchStatus(node, groupId), executor)).startOrJoin();
+}
+
+ClusterConfig config() {
     return config;
   }
 

@@ -93,9 +93,7 @@ final class StatusPoll {
 
   private void requestStatus(String node) {
     if (!node.equals(consensus.nodeName()) && pending.add(node)) {
-      consensus
-          .executor()
-          .execute(() -> answers.add(new Answer(node, consensus.tryFetchStatus(node, groupId))));
+      var _ = consensus.requestStatus(node, groupId).exceptionally(_ -> Optional.empty()).thenAccept(status -> answers.add(new Answer(node, status)));
     }
   }
 }
