@@ -21,12 +21,16 @@ public final class SharedCall<T> {
   }
 
   /** Runs the call on this thread if none is in progress, and otherwise joins the next one. */
-  public CompletableFuture<T> runOrJoin() { return executeOrJoin(Runnable::run); }
+  public CompletableFuture<T> runOrJoin() {
+    return executeOrJoin(Runnable::run);
+  }
 
-/** Like {@link #runOrJoin}, but never blocks. */
-public CompletableFuture<T> startOrJoin() { return executeOrJoin(executor); }
+  /** Like {@link #runOrJoin}, but never blocks. */
+  public CompletableFuture<T> startOrJoin() {
+    return executeOrJoin(executor);
+  }
 
-private CompletableFuture<T> executeOrJoin(Executor firstExecutor) {
+  private CompletableFuture<T> executeOrJoin(Executor firstExecutor) {
     synchronized (this) {
       if (running) {
         if (next == null) {
@@ -36,7 +40,8 @@ private CompletableFuture<T> executeOrJoin(Executor firstExecutor) {
       }
       running = true;
     }
-    CompletableFuture<T> result = new CompletableFuture<>(); firstExecutor.execute(() -> runCall(result));
+    CompletableFuture<T> result = new CompletableFuture<>();
+    firstExecutor.execute(() -> runCall(result));
     return result;
   }
 

@@ -1,9 +1,8 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.concurrent.SharedCall;
-import java.util.concurrent.CompletableFuture;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -27,14 +27,15 @@ public final class ConsensusNode implements AutoCloseable {
 
   private record Member(String node, int groupId) {}
 
-private final NodeSettings settings;
+  private final NodeSettings settings;
   private final ClusterConfig config;
   private final PeerDirectory peers;
   private final PeerClient client;
   private final PeerServer server;
   private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
-  private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls = new ConcurrentHashMap<>();
-// Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
+  private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls =
+      new ConcurrentHashMap<>();
+  // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
 
@@ -96,11 +97,15 @@ private final NodeSettings settings;
   }
 
   /** Polls do not wait for a slow member, so without sharing their calls would pile up on it. */
-CompletableFuture<Optional<MemberStatus>> requestStatus(String node, int groupId) {
-return statusCalls.computeIfAbsent(new Member(node, groupId), _ -> new SharedCall<>(() -> tryFetchStatus(node, groupId), executor)).startOrJoin();
-}
+  CompletableFuture<Optional<MemberStatus>> requestStatus(String node, int groupId) {
+    return statusCalls
+        .computeIfAbsent(
+            new Member(node, groupId),
+            _ -> new SharedCall<>(() -> tryFetchStatus(node, groupId), executor))
+        .startOrJoin();
+  }
 
-ClusterConfig config() {
+  ClusterConfig config() {
     return config;
   }
 

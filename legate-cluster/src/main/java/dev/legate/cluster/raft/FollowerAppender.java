@@ -43,6 +43,9 @@ final class FollowerAppender extends LogAppenderBase {
   /** A new commit index waits this long for entries to travel with, unless a read needs it. */
   private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(10);
 
+  /** Ratis steps down after 1.5. No read depends on that, and on a busy machine it causes churn. */
+  private static final int ELECTION_TIMEOUTS_BEFORE_LOST = 5;
+
   private final ConsensusNode consensus;
   private final int groupId;
   private final String followerName;
@@ -51,6 +54,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final AtomicBoolean probing = new AtomicBoolean();
   private final Semaphore signals = new Semaphore(0);
   private volatile boolean waitingForReply;
+  private volatile Deadline presumedAliveUntil = Deadline.after(Duration.ZERO);
   private volatile Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
   private final AtomicLong awaitedCommitIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
   private volatile long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
@@ -77,6 +81,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
+    markFollowerAlive();
     runningAppenders.add(this);
     try {
       // Ratis admits a new member only after this; the member fetched a snapshot before it opened.
@@ -129,11 +134,21 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  /** Keeps a follower that is merely waiting for its disk from counting as lost. */
+  /** Keeps a follower that is merely slow, or waiting for its disk, from counting as lost. */
   void probeIfSlow() {
+    if (!presumedAliveUntil.isExpired()) {
+      getFollower().updateLastRpcResponseTime();
+    }
     if (waitingForReply && nextHeartbeat.isExpired() && probing.compareAndSet(false, true)) {
       consensus.executor().execute(this::probeFollower);
     }
+  }
+
+  private void markFollowerAlive() {
+    getFollower().updateLastRpcResponseTime();
+    presumedAliveUntil =
+        Deadline.after(
+            consensus.config().electionTimeout().multipliedBy(ELECTION_TIMEOUTS_BEFORE_LOST));
   }
 
   private void probeFollower() {
@@ -141,7 +156,7 @@ final class FollowerAppender extends LogAppenderBase {
       consensus
           .tryFetchStatus(followerName, groupId)
           .filter(status -> status.getLeader().equals(consensus.nodeName()))
-          .ifPresent(_ -> getFollower().updateLastRpcResponseTime());
+          .ifPresent(_ -> markFollowerAlive());
     } finally {
       probing.set(false);
     }
@@ -208,7 +223,7 @@ final class FollowerAppender extends LogAppenderBase {
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
-    getFollower().updateLastRpcResponseTime();
+    markFollowerAlive();
     switch (reply.getResult()) {
       case SUCCESS -> {
         positionKnown = true;

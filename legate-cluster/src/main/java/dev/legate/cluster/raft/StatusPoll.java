@@ -93,7 +93,11 @@ final class StatusPoll {
 
   private void requestStatus(String node) {
     if (!node.equals(consensus.nodeName()) && pending.add(node)) {
-      var _ = consensus.requestStatus(node, groupId).exceptionally(_ -> Optional.empty()).thenAccept(status -> answers.add(new Answer(node, status)));
+      var _ =
+          consensus
+              .requestStatus(node, groupId)
+              .exceptionally(_ -> Optional.empty())
+              .thenAccept(status -> answers.add(new Answer(node, status)));
     }
   }
 }
