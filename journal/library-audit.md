@@ -1,7 +1,7 @@
 # Audit of library and protocol assumptions
 
 A model that did not write the code compared it with the sources of JGit, RocksDB and git-lfs and
-with the behavior of stock Git. It reviewed the use of Ratis and gRPC from Legate's side only.
+with the behavior of stock Git. A second model did the same for [Ratis and gRPC](#ratis-and-grpc).
 
 ## Faults, all fixed
 
@@ -32,4 +32,42 @@ with the behavior of stock Git. It reviewed the use of Ratis and gRPC from Legat
 - `git fetch --deepen` can send more than requested in a history with merges: once all 47 commits
   where Git sent 15. `RelativeDepth` uses the greatest depth that it reaches, and a smaller absolute
   depth could cut history that the client has. An exact answer needs a replacement for JGit's
-  computation of the boundary.
+  computation of the boundary. `docs/limits.md` states the limit.
+
+## Ratis and gRPC
+
+The packages `raft` and `rpc` and `CommandBatcher` were read against the vote, append, commit, apply
+and log code of Ratis 3.3.1. Its election loop, leadership transfer and staging of new members were
+not read. No source archive of grpc-core 1.85.1 was available, so only the call sites named below
+were checked, in its bytecode. No fault was injected.
+
+### Fixed
+
+Ratis calls `StateMachine.truncate` when it queues a truncation, not when it executes it. A write
+queued earlier could therefore mark the old segment as synced again. If the next segment reused its
+name, its entries were acknowledged without a sync of the directory. A follower now syncs the
+directory before it acknowledges anything after a truncation. Data loss was not reproduced: it needs
+a power failure on a file system where syncing a new file does not persist its name.
+
+### Assumptions that hold
+
+| Question | Answer |
+|---|---|
+| Are term and vote durable? | Not in Ratis, which syncs the file but not the rename. `RecoveryGuard` covers a forgotten vote: after every start it permits votes only above the members' highest term. |
+| Do `LeaderNotReadyException` and `LeaderSteppingDownException` mean "never appended"? | Yes. The server creates them only in `checkLeaderState`, before the append. |
+| RATIS-2872: can a read pass an unfinished apply? | No. Legate applies synchronously and does not use Ratis's reads. |
+| RATIS-2906: can an entry be acknowledged before its flush? | `WriteLogTasks` completes index 0 early, and also entries rewritten after a truncation. `RatisEndpoint` checks the flush index itself, and a leader commits only up to its own. |
+| RATIS-2902: can a snapshot drop queued writes? | No. Only Ratis's snapshot installation clears the queue, and Legate never calls it. |
+| Does a truncation that was not synced damage the log? | No. The reader skips the bytes after the end index in a segment's name. |
+| Can a batch exceed the entry limit? | No. It is at most 1 MiB or one command, and the limit is 64 KiB above the largest command. |
+| Can gRPC deliver a call for which `isPossiblyDelivered` is false? | No path was found. `NettyClientTransport` calls `streamCreated` when it creates a stream, and the flag is never cleared, so it would cover transparent retries too. |
+
+### Left as it is
+
+- Closing a log waits 3 s for its worker and then frees the worker's direct buffer; a probe confirmed
+  that the memory is released at once on Java 25. A worker that resumes from a stalled preallocation
+  at that moment could write to freed memory. This was not reproduced. The same probe freed nothing
+  with `-Dorg.apache.ratis.thirdparty.io.netty.noUnsafe=true`.
+- `leaderStepDownWaitTime` is also the JVM pause after which a leader steps down. Legate's setting
+  makes that three election timeouts instead of 10 s.
+- gRPC follows the JVM's proxy settings, while connections to the Raft port ignore them.

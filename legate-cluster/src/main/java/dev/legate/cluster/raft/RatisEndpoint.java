@@ -68,9 +68,11 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
       long lastIndex =
           (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
               + request.getEntriesCount();
-      if (reply.getServerReply().getSuccess()
-          && division.getRaftLog().getFlushIndex() < lastIndex) {
-        throw new IOException("entry " + lastIndex + " is not durable");
+      if (reply.getServerReply().getSuccess()) {
+        if (division.getRaftLog().getFlushIndex() < lastIndex) {
+          throw new IOException("entry " + lastIndex + " is not durable");
+        }
+        stateMachine.syncAfterTruncation(lastIndex);
       }
       return reply.toByteArray();
     }

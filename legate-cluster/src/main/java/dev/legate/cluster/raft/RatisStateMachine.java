@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -36,6 +37,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile RaftServer.@Nullable Division division;
   private volatile Optional<Path> syncedSegment = Optional.empty();
+  private volatile OptionalLong unsyncedTruncationIndex = OptionalLong.empty();
 
   RatisStateMachine(LogApplier applier, LogSegments segments) {
     this.applier = applier;
@@ -114,7 +116,29 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Void> truncate(long logIndex) {
     // The next segment may reuse the name of a deleted one.
     syncedSegment = Optional.empty();
+    unsyncedTruncationIndex = OptionalLong.of(logIndex);
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Must run between appends, before {@code flushedIndex} is acknowledged. Ratis calls {@link
+   * #truncate} when it queues a truncation, so an earlier write can still mark the old segment as
+   * synced, and {@link #flush} then skips a new segment of the same name.
+   */
+  void syncAfterTruncation(long flushedIndex) throws IOException {
+    OptionalLong truncationIndex = unsyncedTruncationIndex;
+    if (truncationIndex.isEmpty()) {
+      return;
+    }
+    try {
+      DurableFiles.syncDirectory(segments.directory());
+    } catch (IOException e) {
+      notifyLogFailed(e, null);
+      throw e;
+    }
+    if (flushedIndex >= truncationIndex.getAsLong()) {
+      unsyncedTruncationIndex = OptionalLong.empty();
+    }
   }
 
   /**
