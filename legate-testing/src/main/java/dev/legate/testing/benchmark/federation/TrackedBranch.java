@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class TrackedBranch {
 
   /** A write may wait for its project's backlog. */
   static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(15);
+
+  /** One poll at a time: otherwise lag adds waiting clients, whose polls add to the lag. */
+  private static final Semaphore POLL_SLOT = new Semaphore(1, true);
 
   private final TestUser user;
   private final TestProject project;
@@ -116,7 +120,7 @@ public final class TrackedBranch {
     ObjectId expectedId = ObjectId.fromString(acknowledgedIds.getLast());
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
-      while (!expectedId.equals(client.listRefs(ref).get(ref))) {
+      while (!isAdvertised(client, expectedId)) {
         checkState(
             stopwatch.elapsed().compareTo(BACKLOG_TIMEOUT) < 0,
             "%s did not reach %s",
@@ -127,6 +131,15 @@ public final class TrackedBranch {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isAdvertised(SmartHttpClient client, ObjectId id) throws IOException {
+    POLL_SLOT.acquireUninterruptibly();
+    try {
+      return id.equals(client.listRefs(ref).get(ref));
+    } finally {
+      POLL_SLOT.release();
     }
   }
 
