@@ -156,11 +156,11 @@ final class ReviewBenchmark implements Callable<Integer> {
       SourceCommit head = SourceCommit.generateHistory(pack, LARGE_PROJECT_FILE_COUNT, 1, random);
       TestProject large = createProject(head.id(), pack);
       pack = new PackBuilder();
+      SourceCommit target = head.createChildWithNewFile(pack, "Diverge", random);
       push(
           cluster.primary(),
           large,
-          new RefCommand(
-              "refs/heads/main", head.id(), head.createChild(pack, 100, "Diverge", random).id()),
+          new RefCommand("refs/heads/main", head.id(), target.id()),
           pack);
       pack = new PackBuilder();
       for (int index = 0; index < LARGE_REVIEW_COMMIT_COUNT; index++) {

@@ -51,6 +51,12 @@ public final class SourceCommit {
         pack, tree.changeFile(pack, binaryBytes, random), List.of(this), message);
   }
 
+  /** Adds a child that creates one top-level file, and so conflicts with no edit. */
+  public SourceCommit createChildWithNewFile(
+      PackBuilder pack, String message, RandomGenerator random) {
+    return new SourceCommit(pack, tree.addFile(pack, random), List.of(this), message);
+  }
+
   public ObjectId id() {
     return id;
   }

@@ -20,7 +20,7 @@ import org.eclipse.jgit.lib.TreeFormatter;
 record SourceTree(ObjectId id, long seed, List<SourceTree> children) {
   private static final int FAN_OUT = 12;
   private static final List<String> NAMES =
-      IntStream.range(0, FAN_OUT).mapToObj("module%02d"::formatted).toList();
+      IntStream.rangeClosed(0, FAN_OUT).mapToObj("module%02d"::formatted).toList();
 
   static SourceTree generate(PackBuilder pack, int fileCount, RandomGenerator random) {
     if (fileCount == 1) {
@@ -51,6 +51,13 @@ record SourceTree(ObjectId id, long seed, List<SourceTree> children) {
     byte[] content = new byte[binaryBytes];
     random.nextBytes(content);
     return new SourceTree(pack.addObject(OBJ_BLOB, content), seed, List.of());
+  }
+
+  /** Adds a file to this directory, which must have at most {@link #FAN_OUT} entries. */
+  SourceTree addFile(PackBuilder pack, RandomGenerator random) {
+    List<SourceTree> newChildren = new ArrayList<>(children);
+    newChildren.add(createFile(pack, random.nextLong(), 0));
+    return createDirectory(pack, newChildren);
   }
 
   private static SourceTree createFile(PackBuilder pack, long seed, long editSeed) {
