@@ -20,20 +20,33 @@ during the cut was about half of it.
 
 ## Credits against no credits
 
-Three machines, each running both, at 200 Mbit/s.
+Three machines, each running both, at 200 Mbit/s. No push or fetch failed, and every ref history and
+object was checked at both sites.
 
 | | Unthrottled | Credits |
 |---|---|---|
-| Primary's push p99 connected, ms | 40, 46, 30 | 50, 64, 36 |
-| Primary's push p99 draining, ms | 744, 393, 132 | 97, 164, 71 |
-| Replica's push p99 connected, ms | 35, 32, 27 | 74, 76, 35 |
-| Replica's push p99 draining, ms | 281, 192, 188 | 39, 72, 41 |
-| Drain, s | 59, 59, 57 | 106, 129, 91 |
-| Backlog rate, Mbit/s | 164, 166, 165 | 92, 78, 107 |
+| Primary's push p99 connected, ms | 100, 52, 35 | 68, 60, 39 |
+| Primary's push p99 draining, ms | 483, 340, 173 | 139, 105, 72 |
+| Replica's push p99 connected, ms | 112, 52, 33 | 77, 52, 41 |
+| Replica's push p99 draining, ms | 170, 97, 111 | 57, 74, 37 |
+| Lag p99 in an idle project while draining, ms | 585, 561, 209 | 242, 354, 2,306 |
+| Drain, s | 59, 58, 58 | 129, 90, 90 |
+| Backlog rate, Mbit/s | 164, 172, 166 | 76, 106, 106 |
 
-The full size, 27,119 records and 2.96 GB, drained with credits in 249 s, while the primary's p99 went
-from 90 to 141 ms (one run). On an unlimited link, no credits took 29 s and raised that p99 from 54 to
-632 ms; credits took 97 s and raised it from 42 to 81 ms.
+One run of each variant:
+
+| Variant | Policy | Drain, s | Mbit/s | Primary's p99 connected and draining, ms |
+|---|---|---|---|---|
+| 27,000 records, 2.9 GB | Credits | 223 | 103 | 55, 101 |
+| The same, with 512 KiB deliveries | Unthrottled | 140 | 170 | 64, 305 |
+| Unlimited link | Credits | 110 | 87 | 105, 105 |
+| Unlimited link | Unthrottled | 50 | 195 | 80, 601 |
+| 5 live pushes a second | Credits | 62 | 152 | 73, 87 |
+| 0.6 GB, unlimited link, one 60 MiB/s disk for both sites | Credits | 214 | 22 | 310, 2,896 |
+
+The slow disk defeats the controller. The median stayed at 8 ms while both sites stalled for seconds,
+probably behind compaction and writeback, which come long after the deliveries that cause them. The
+receiver would need its disk's queue as a second signal. That variant has no unthrottled run.
 
 The goals were 1.25 times the connected p99 and 90% of the link, and both are missed. With three cores
 the primary is the bottleneck even at 200 Mbit/s, so the controller can only trade one for the other.
@@ -61,5 +74,6 @@ kernel's congestion control matters far more. The sender never took the lossy li
 | The same. | Under loss a chunk takes three round trips. The sender never reached its credit, so the credit never grew. | Allow a second more unless heartbeats show a queue in the link: 18 to 83 Mbit/s with BBR at 1%. |
 | The last second's rate bounds the credit. | Replies come in bursts, and each slow second cut the credit to its floor. | The best of five seconds: 35 to 70 Mbit/s on the unlimited link, on different machines. |
 | The minimum round trip of several minutes is the base. | The benchmark starts at 10 ms, so 190 ms looked like a permanent queue. A route change would do the same. | The base follows heartbeats while the sender is idle: 46 to 92 Mbit/s. |
-| A project that a user waits on has strict priority. | An idle project with one record left over from the cut waited 50 s behind it. | Urgent projects share half of the rate. |
+| A project that a user waits on has strict priority. | An idle project with one record left over from the cut waited 50 s behind it. | Urgent projects share half of the rate. The worst of three runs fell to 2.3 s. |
+| Live writes suffer because they queue behind large commits. | With deliveries of 64 records and 512 KiB, the primary's p99 rose 1.9, 2.5 and 1.9 times. | 24 records and 256 KiB: 2.1, 1.8 and 1.9 times, which is within the noise. |
 | The drain's cost is in applying records. | Two thirds of the primary's Java CPU samples were delta searches in incompressible blobs, by the repacker. | The repacker skips those, and has a CPU budget. |
