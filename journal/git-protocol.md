@@ -1,0 +1,28 @@
+# Serving Git's protocols
+
+## Pushes do not use JGit's ReceivePack
+
+It loads every ref for each request, and stores objects before it checks them. Legate parses the
+commands itself. A cache of the whole advertisement would miss after every push in a busy project, so
+the listing is kept in chunks of 128 encoded refs and updated from the project's log. With 5,000 branches
+the median push takes 1.0 to 1.2 times as long as in a small project.
+
+## Fetches use JGit only to negotiate and write packs
+
+Legate answers `ls-refs` from the same listing, and streams review refs only to a client whose prefixes
+cover them. Version 0 has no prefixes, so it gets them all. Owning the request also fills two gaps of
+JGit in version 2: an unborn `HEAD`, without which a clone of an empty project starts on `master`, and
+`--deepen`, which is rewritten to an absolute depth.
+
+Identical fetches share one response for 30 s. The first key was the project and the request alone, on
+the guess that Git asks again for a tag that it missed. `git clone --single-branch` relies on
+`include-tag` instead, so the key also covers the annotated tags.
+
+## libcurl repeats a POST
+
+The history checker saw, once in about 400,000 operations, a refusal for a push that had taken effect.
+When a reused connection breaks before any response byte, libcurl silently sends the request again; the
+node had died after the commit, and the next one refused the duplicate. Accepting "already at the new
+ID" would not do: a repeat can also be refused because the link has gone down meanwhile. The
+advertisement now closes its connection, and the response begins before the commit. That costs a second
+connection for each push, and with HTTPS a second handshake, which was not measured.
