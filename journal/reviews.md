@@ -66,6 +66,15 @@ directories that only the review changed; other work landed between the two comm
 
 Search and the dashboard miss a p99 of 50 ms. A search indexes pending changes and flushes a segment before it answers.
 
-**Open.** In four of the six runs, of both commits, at least one request of the first round failed, and that round's output was not
-kept. No second round failed. The guess that the index was still catching up with the 10,000 new reviews was not confirmed: in three
-further runs of two samples, the first searches were complete, in 450 to 615 ms. The benchmark now stops at a round with a failure.
+## A conflict in the benchmark's own data
+
+In four of the six runs, of both commits, at least one request of the first round failed, and that round's output was not kept. No
+second round failed. On 8-core machines, with varied options and builds, 3 of 27 rounds failed, one of them on 6a174b9. Each time the
+large review's merge was correctly refused as a conflict: the target overwrote a random file, and the review edits 15% of the files.
+The target now adds a file instead, and 45 of 45 rounds passed.
+
+The first guess, that the index was still catching up with the 10,000 new reviews, was not confirmed. With background indexing disabled,
+the first search was still complete, in 1.8 and 1.9 s.
+
+A rate of 15% gives four or more failures in twelve rounds about 9% of the time, and in six first rounds under 1%. The 32-core runs were
+not repeated, so a second cause there is not excluded. The benchmark stops at a round with a failure.
