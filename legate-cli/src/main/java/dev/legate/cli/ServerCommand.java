@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "server", description = "Run one node in the foreground, until SIGTERM.")
 final class ServerCommand implements Callable<Integer> {
+  private static final int MIN_CARRIER_THREADS = 6;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -23,6 +25,12 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // Class loading pins a virtual thread, and two pinned carriers can deadlock a small machine.
+    System.getProperties()
+        .putIfAbsent(
+            "jdk.virtualThreadScheduler.parallelism",
+            String.valueOf(
+                Math.max(MIN_CARRIER_THREADS, Runtime.getRuntime().availableProcessors())));
     // gRPC and Lucene log through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
