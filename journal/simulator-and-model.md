@@ -44,6 +44,10 @@ request ID protects a retry only where the evaluating site changes through a han
 now that a forward in doubt is retried only at the same site. The real router already did so; the
 simulator's had been more liberal.
 
+After [order per ref](order-per-ref.md) was added, the 100,000 seeds ran again: 6,150,733 writes, no
+violation. So did the search, with 349,887 states for two sites and four operations, and 215,455 for
+three sites and three. The search with five operations was not repeated.
+
 The outbox bugs that it found are in [one-log-per-project.md](one-log-per-project.md).
 
 ## Planted bugs
