@@ -50,10 +50,15 @@ profiles from different machines, so they show where time went and prove no gain
   hid every effect. That is why the table lacks isolated gains.
 - **Process accounting.** fcgiwrap does not wait for its children, so their CPU time was missing. The
   benchmark now reads the busy time of the server's cores.
+- **Failures in the flood.** 29 of 22,030 pushes failed, the first for a missing ref in the advertisement.
+  In ten reruns such responses read as empty: the benchmark's client could not read a body that ends with
+  the connection. A run with the corrected client showed the limit for each user instead.
 - **Short steps.** JGit holds 400 pushes/s for five seconds, but not 250 for a minute.
 
 ## Open
 
+- That run, with a shorter warm-up and a 2 GiB push on the same disk, completed only 1,826 flooding pushes
+  in 25 s. The cause is not established.
 - A limit of 128 requests for each user and node does not stop one user from saturating two cores.
   Processors need fair scheduling by user.
 - The clone storm needs a client that does not buffer packs before it can show the server's share.
