@@ -19,15 +19,25 @@ address that only it uses, and the emulator listens there.
 |---|---|---|
 | P5, 6 times in 51 faults | A lease grant at the primary answered 200 during the first 3 s of a silent cut. The administrator was told that Bangalore owned a scope that nobody could write. | An explicit grant waits for the new owner, or ends as outcome unknown. |
 | Recovery, in 2 of 2 six-minute runs with a short Raft log | Permanent outage of a shard. When both followers needed a snapshot, each left the group to download it, the download required a confirmed leader, and no leader could be confirmed without them. | Any recovered member serves snapshots. |
-| P6, 3 times in about 500,000 operations | Stock Git reported a rejection for a push that took effect. The node died after committing, libcurl silently repeated the POST because a reused connection had closed without a response, and the next node refused the repeat. The in-process client never retries, so it could not have found this. | The advertisement closes its connection, and the response begins before the push is proposed. |
+| P6, 5 times in about 900,000 operations | Stock Git reported a rejection for a push that took effect. The node died after committing, libcurl silently repeated the POST because a reused connection had closed without a response, and the next node refused the repeat. The in-process client never retries, so it could not have found this. | The advertisement closes its connection, and the response begins before the push is proposed. |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
-The repeated POST is too rare to confirm the fix by absence: with the mix changed to mostly stock Git, five minutes gave
-no violation either before or after it. The evidence for the cause is that all three cases were stock Git, and that in
+The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
+no violation either before or after it. The evidence for the cause is that all five cases were stock Git, and that in
 the two whose fault times were compared, a node died during the request.
 
 During the second bug, `/readyz` stayed 200 on all three nodes, by design. The injector had trusted it, so it now also
 requires that no replica reports a problem.
+
+## Long runs
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `73e964f` | 61 minutes, default cluster | 420,941 | 654 | 2, both the repeated POST, not yet fixed in that build |
+| `18edd0c` | 25 minutes, five nodes per site | 210,663 | 218 | 0 |
+| `18edd0c` | 3 x 15 minutes: handoff on every forward; short lease and link timers; short retention | 178,826 | 299 | 0 |
+| `3997acf` | 2 x 8 minutes, the first with SSH and LFS | 47,730 | 131 | 0 |
+| `3997acf` | 12 minutes on separate machines: 10 power losses (4 of a whole site), packet loss, slow disks, clock jumps, cuts | 139,313 | 27 | 0 |
 
 ## Planted bugs
 
