@@ -71,5 +71,9 @@ Two first attempts were not caught:
   Clients now connect through a balancer that probes its connections, which still exposes a live server that hangs.
 - On two cores, the heartbeats of the idle shared test cluster took one core, which starved tests with their own
   cluster. It is now paused while another cluster runs.
+- With six nodes on two cores, a 200 ms election timeout deposed leaders that only waited for a core, and the backlog
+  scenario failed with shards that took no writes for 10 s. The local cluster now uses 1 s when it has more nodes than
+  cores. The scenario, unchanged, then passed in one run, and its class took 228 s instead of 341 s. A timeout that
+  adapts inside the node would also cover an overloaded production machine; it is not built.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.

@@ -49,6 +49,6 @@ search has an early delivery as one of its operations. Three planted bugs:
 Our first clean run of 2,000 seeds proved nothing: a compile error had left the old simulator in
 place. The real one then failed 556 of 12,000 seeds, because its check expected a rescue ref for a
 retired site's record that had already been applied early. The first correction accepted either
-outcome for any record; a reviewer who had not written it had that narrowed to the embedded ones.
-The same review found that an early record was taken as applied by its sequence number alone, which
+outcome for any record; a second reading had that narrowed to the embedded ones.
+The same reading found that an early record was taken as applied by its sequence number alone, which
 after an unannounced rollback reported a different record as delivered. It now compares the hash.
