@@ -3,6 +3,7 @@ package dev.legate.testing.benchmark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import dev.legate.cli.local.ClusterDescriptor;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.testing.benchmark.workload.Dataset;
@@ -12,6 +13,7 @@ import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
@@ -23,28 +25,37 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Loads an installation that runs on other machines, and then checks every ref at every site. */
-@Command(
-    name = "scale-out",
-    description = "Pushes to random nodes of the last site of a running installation.")
+@Command(name = "scale-out", description = "Pushes to the last site of a running installation.")
 public final class ScaleOutBenchmark implements Callable<Integer> {
-  private static final int USER_COUNT = 20;
+  private static final int USER_COUNT = 100;
   private static final int MONOREPO_FILE_COUNT = 1000;
+  private static final int WARM_UP_CLIENTS_PER_NODE = 2;
+  private static final int CREATOR_COUNT = 256;
+  private static final int PROJECTS_PER_REPORT = 20_000;
+
+  /** How clients reach a site. */
+  enum Routing {
+    /** Through the site's load balancer. */
+    BALANCER,
+    /** At a random node, as through a load balancer that ignores projects. */
+    RANDOM
+  }
 
   @Option(
       names = "--cluster",
       required = true,
       description = "The installation, in the format of a local cluster's cluster.json.")
   private Path descriptorFile = Path.of("");
+
+  @Option(names = "--routing", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Routing> routings = List.of(Routing.values());
 
   @Option(names = "--projects", description = "Projects that take pushes.")
   private int projectCount = 2000;
@@ -54,12 +65,14 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       description = "Projects of one commit to add before the measurements are repeated.")
   private int idleProjectCount;
 
-  @Option(names = "--clients", description = "Concurrent pushers when measuring throughput.")
+  @Option(
+      names = "--clients",
+      description = "Concurrent pushers when measuring throughput; 0 skips that.")
   private int clientCount = 128;
 
   @Option(
       names = "--rate",
-      description = "Pushes a second when measuring latency; fetches are five times as many.")
+      description = "Pushes a second when measuring latency, with five fetches each; 0 skips that.")
   private int rate = 200;
 
   @Option(names = "--rounds", description = "Repetitions of each measurement.")
@@ -72,83 +85,138 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       names = "--warm-up",
       defaultValue = "120s",
       description = "Untimed load before the first measurement.")
-  private Duration warmUp = Duration.ZERO;
+  private Duration warmUpTime = Duration.ZERO;
 
   @Override
   public Integer call() {
     ClusterClient cluster = new ClusterClient(ClusterDescriptor.read(descriptorFile));
     cluster.nodes().forEach(cluster::awaitReady);
-    TestSite site = cluster.sites().getLast();
     List<TestUser> users = Parallel.map(USER_COUNT, _ -> cluster.createUser("developer"));
+    Map<Routing, Dataset> datasets = createDatasets(cluster, users);
+    datasets.forEach((routing, dataset) -> warmUp(cluster, routing, dataset));
+    measureRounds(cluster, datasets);
+    if (idleProjectCount > 0) {
+      addIdleProjects(cluster, users);
+      measureRounds(cluster, datasets);
+    }
+    cluster.awaitConvergence();
+    for (Dataset dataset : datasets.values()) {
+      cluster
+          .sites()
+          .forEach(copy -> dataset.verifyRefs(remote -> moveToSite(remote, copy, Routing.RANDOM)));
+    }
+    System.out.println("Every site has every acknowledged push");
+    return 0;
+  }
+
+  /** Returns the same projects for each routing, with separate branches. */
+  private Map<Routing, Dataset> createDatasets(ClusterClient cluster, List<TestUser> users) {
+    TestSite site = cluster.sites().getLast();
     List<Remote> remotes =
         Parallel.map(
             projectCount,
             index -> createProject(cluster, users.get(index % USER_COUNT), "project-" + index));
     // Returns once every node has this project, and so all earlier ones.
     cluster.createProject(users.getFirst());
-    Dataset dataset =
-        Dataset.create(
-            remotes.stream().map(remote -> moveToSite(remote, site)).toList(),
-            site.name(),
-            MONOREPO_FILE_COUNT);
-    measureThroughput("warm-up", warmUp, () -> drawUniformly(dataset));
-    measureRounds(dataset);
-    if (idleProjectCount > 0) {
-      addIdleProjects(cluster, users);
-      measureRounds(dataset);
-    }
+    Dataset primary = Dataset.create(remotes, cluster.primary().name(), MONOREPO_FILE_COUNT);
     cluster.awaitConvergence();
-    cluster.sites().forEach(copy -> dataset.verifyRefs(remote -> moveToSite(remote, copy)));
-    System.out.println("Every site has every acknowledged push");
-    return 0;
+    return Maps.toMap(
+        routings,
+        routing ->
+            primary.addSite(
+                site.name() + "/" + routing, remote -> moveToSite(remote, site, routing)));
   }
 
-  private void measureRounds(Dataset dataset) {
-    for (int round = 0; round < roundCount; round++) {
-      measureThroughput("uniform", duration, () -> drawUniformly(dataset));
-      measureThroughput("Zipf", duration, dataset::drawProject);
-    }
-    for (int round = 0; round < roundCount; round++) {
-      CompletableFuture<Latencies> fetches =
-          OpenLoop.start(5.0 * rate, duration, () -> dataset.drawProject().fetchCommit());
-      Latencies pushes = OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
-      System.out.printf("%d pushes/s: %s; fetches: %s%n", rate, pushes, fetches.join());
+  private void warmUp(ClusterClient cluster, Routing routing, Dataset dataset) {
+    Deadline end = Deadline.after(warmUpTime.dividedBy(routings.size()));
+    while (!end.isExpired()) {
+      // Saturated nodes would leave the JIT compiler no processor.
+      measureThroughput(
+          cluster,
+          routing + " warm-up",
+          WARM_UP_CLIENTS_PER_NODE * cluster.sites().getLast().nodes().size(),
+          () -> {
+            drawUniformly(dataset).pushCommit(0);
+            if (rate > 0) {
+              dataset.drawProject().fetchCommit();
+            }
+          });
     }
   }
 
-  private void measureThroughput(String name, Duration time, Supplier<SyntheticProject> projects) {
-    Latencies latencies = new Latencies();
-    Deadline end = Deadline.after(time);
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    runClients(() -> {
-      while (!end.isExpired()) {
-        latencies.measure(() -> projects.get().pushCommit(0));
-      }
-    });
-    long acknowledgedCount = latencies.getCount() - latencies.getFailureCount();
-    System.out.printf(
-        "%s: %d pushes/s, %s%n",
-        name, acknowledgedCount * 1000 / stopwatch.elapsed().toMillis(), latencies);
+  private void measureRounds(ClusterClient cluster, Map<Routing, Dataset> datasets) {
+    for (int round = 0; round < roundCount && rate > 0; round++) {
+      datasets.forEach((routing, dataset) -> measureLatency(cluster, routing, dataset));
+    }
+    for (int round = 0; round < roundCount && clientCount > 0; round++) {
+      datasets.forEach((routing, dataset) -> {
+        measureThroughput(
+            cluster, routing + " uniform", clientCount, () -> drawUniformly(dataset).pushCommit(0));
+        measureThroughput(
+            cluster, routing + " Zipf", clientCount, () -> dataset.drawProject().pushCommit(0));
+      });
+    }
+  }
+
+  private void measureLatency(ClusterClient cluster, Routing routing, Dataset dataset) {
+    reportRun(
+        cluster,
+        routing + " pushes",
+        () -> {
+          CompletableFuture<Latencies> fetches =
+              OpenLoop.start(5.0 * rate, duration, () -> dataset.drawProject().fetchCommit());
+          Latencies pushes =
+              OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
+          System.out.printf("%s fetches: %s%n", routing, fetches.join());
+          return pushes;
+        });
+  }
+
+  private void measureThroughput(
+      ClusterClient cluster, String name, int concurrency, Latencies.Operation operation) {
+    reportRun(
+        cluster,
+        name,
+        () -> {
+          Deadline end = Deadline.after(duration);
+          return ClosedLoop.start(concurrency, () -> !end.isExpired(), operation).join();
+        });
   }
 
   private void addIdleProjects(ClusterClient cluster, List<TestUser> users) {
     AtomicInteger nextIndex = new AtomicInteger();
-    Latencies latencies = new Latencies();
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    runClients(() ->
-        IntStream.generate(nextIndex::getAndIncrement)
-            .takeWhile(index -> index < idleProjectCount)
-            .forEach(index ->
-                latencies.measure(() ->
-                    pushFirstCommit(
-                        createProject(cluster, users.get(index % USER_COUNT), "idle-" + index)))));
-    System.out.printf("Added %d projects in %s: %s%n", idleProjectCount, stopwatch, latencies);
-    cluster.awaitConvergence();
+    Latencies.Operation addProject =
+        () -> {
+          int index = nextIndex.getAndIncrement();
+          pushFirstCommit(createProject(cluster, users.get(index % USER_COUNT), "idle-" + index));
+        };
+    while (nextIndex.get() < idleProjectCount) {
+      AtomicInteger remainingCount =
+          new AtomicInteger(Math.min(PROJECTS_PER_REPORT, idleProjectCount - nextIndex.get()));
+      reportRun(
+          cluster,
+          "New projects",
+          () ->
+              ClosedLoop.start(
+                      CREATOR_COUNT, () -> remainingCount.getAndDecrement() > 0, addProject)
+                  .join());
+    }
   }
 
-  private void runClients(Runnable client) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      IntStream.range(0, clientCount).forEach(_ -> executor.execute(client));
+  /** Also reports the time that replication needs afterwards, which no later run pays for. */
+  private static void reportRun(ClusterClient cluster, String name, Supplier<Latencies> run) {
+    List<SiteUsage> usages =
+        cluster.sites().stream().map(site -> new SiteUsage(site, cluster.admin())).toList();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Latencies latencies = run.get();
+    long elapsedMillis = stopwatch.elapsed().toMillis();
+    long successCount = latencies.getCount() - latencies.getFailureCount();
+    System.out.printf("%s: %d/s, %s%n", name, successCount * 1000 / elapsedMillis, latencies);
+    usages.forEach(usage -> System.out.println("  " + usage.formatSummary(successCount)));
+    if (cluster.sites().size() > 1) {
+      cluster.awaitConvergence();
+      System.out.printf(
+          "  converged %d ms later%n", stopwatch.elapsed().toMillis() - elapsedMillis);
     }
   }
 
@@ -173,14 +241,17 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
         .get(ThreadLocalRandom.current().nextInt(nodes.size()))
         .api(owner)
         .post("/api/v3/user/repos", Map.of("name", name));
-    return createRemote(cluster.primary(), "/" + owner.login() + "/" + name + ".git", owner);
+    String path = "/" + owner.login() + "/" + name + ".git";
+    return createRemote(cluster.primary(), Routing.RANDOM, path, owner);
   }
 
-  private static Remote moveToSite(Remote remote, TestSite site) {
-    return createRemote(site, remote.chooseUrl().getPath(), remote.user());
+  private static Remote moveToSite(Remote remote, TestSite site, Routing routing) {
+    return createRemote(site, routing, remote.chooseUrl().getPath(), remote.user());
   }
 
-  private static Remote createRemote(TestSite site, String path, TestUser user) {
-    return new Remote(site.nodes().stream().map(node -> node.url().resolve(path)).toList(), user);
+  private static Remote createRemote(TestSite site, Routing routing, String path, TestUser user) {
+    List<? extends Endpoint> endpoints = routing == Routing.RANDOM ? site.nodes() : List.of(site);
+    return new Remote(
+        endpoints.stream().map(endpoint -> endpoint.url().resolve(path)).toList(), user);
   }
 }
