@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
@@ -45,6 +46,7 @@ public final class LocalCluster {
 
   private final ClusterDirectory directory;
   private final ClusterLayout layout;
+  private final Map<String, Map<String, String>> environmentByNode = new ConcurrentHashMap<>();
 
   private LocalCluster(ClusterDirectory directory, ClusterLayout layout) {
     this.directory = directory;
@@ -149,6 +151,11 @@ public final class LocalCluster {
     return new ManagedProcess(directory.nodeDirectory(name));
   }
 
+  /** Sets additional environment variables for each later start of the node by this instance. */
+  public void setNodeEnvironment(String name, Map<String, String> environment) {
+    environmentByNode.put(name, environment);
+  }
+
   /** Returns once the process is running, without waiting for a quorum. */
   public void startNode(String name) {
     List<String> jvmOptions = new ArrayList<>(layout.spec().jvmOptions());
@@ -237,7 +244,7 @@ public final class LocalCluster {
     String classPath = LocalFiles.readJson(directory.classPathFile(), String.class);
     commandLine.addAll(List.of("-cp", classPath, mainClass.getName()));
     commandLine.addAll(arguments);
-    process.start(commandLine);
+    process.start(commandLine, environmentByNode.getOrDefault(process.getName(), Map.of()));
   }
 
   private boolean isTakingWrites(RestClient client) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -79,7 +80,7 @@ public final class ManagedProcess {
   }
 
   /** Runs {@code java} with {@code arguments}, unless the process is running already. */
-  void start(List<String> arguments) {
+  void start(List<String> arguments, Map<String, String> environment) {
     if (isRunning()) {
       return;
     }
@@ -93,12 +94,13 @@ public final class ManagedProcess {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     try {
       Files.createDirectory(temporaryDirectory);
-      Process process =
+      ProcessBuilder builder =
           new ProcessBuilder(java, "@" + getArgumentFile())
               .directory(directory.toFile())
               .redirectErrorStream(true)
-              .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
-              .start();
+              .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+      builder.environment().putAll(environment);
+      Process process = builder.start();
       process.getOutputStream().close();
       LocalFiles.writeJson(getPidFile(), process.pid());
       // The arguments are not visible until exec has finished.

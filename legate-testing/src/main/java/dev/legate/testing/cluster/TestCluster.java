@@ -1,6 +1,7 @@
 package dev.legate.testing.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.local.ClusterSpec;
 import dev.legate.cli.local.LocalCluster;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
   private static @Nullable TestCluster sharedCluster;
 
   private final LocalCluster local;
+  private final Map<String, DiskFaultInjector> injectorByNode = new HashMap<>();
 
   private TestCluster(LocalCluster local) {
     super(local.getDescriptor());
@@ -107,6 +110,13 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     LocalFiles.copyRecursively(getSavedDisk(node), node.dataDirectory());
   }
 
+  /** Returns the injector for the data directory of {@code node}. */
+  public DiskFaultInjector disk(TestNode node) {
+    return requireNonNull(
+        injectorByNode.get(node.name()),
+        "Disk faults need Linux and a cluster without productionJvm()");
+  }
+
   /** Sends SIGKILL to all nodes of {@code site} at once. */
   public void killSite(TestSite site) {
     ManagedProcess.forEachConcurrently(
@@ -160,8 +170,9 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     local.updateNetwork(conditions -> conditions.unblock(listSiteRoutes(node)));
   }
 
-  /** Heals the network, resumes and starts every node, and waits until all take writes. */
+  /** Heals network and disks, resumes and starts every node, and waits until all take writes. */
   public void recoverFromFaults() {
+    injectorByNode.values().forEach(DiskFaultInjector::clearFault);
     local.updateNetwork(NetworkConditions::unblockAll);
     nodes().stream()
         .map(this::process)
@@ -186,6 +197,15 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
           .map(sharedCluster::process)
           .filter(ManagedProcess::isRunning)
           .forEach(ManagedProcess::pause);
+    }
+  }
+
+  private void enableDiskFaults() {
+    Path library = DiskFaultInjector.compileLibrary(local.getDirectory().root());
+    for (TestNode node : nodes()) {
+      var injector = new DiskFaultInjector(node.dataDirectory());
+      injectorByNode.put(node.name(), injector);
+      local.setNodeEnvironment(node.name(), injector.getEnvironment(library));
     }
   }
 
@@ -291,6 +311,9 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       TestCluster cluster =
           new TestCluster(LocalCluster.create(createDirectory(), spec, OptionalInt.empty()));
       try {
+        if (!jvmTuning.isEmpty() && System.getProperty("os.name").equals("Linux")) {
+          cluster.enableDiskFaults();
+        }
         cluster.local.updateNetwork(_ -> conditions);
         cluster.local.start(Lifetime.ATTACHED);
         return cluster;

@@ -3,10 +3,10 @@ package dev.legate.testing.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.local.ManagedProcess;
-import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ContinuousPushes;
+import dev.legate.testing.cluster.DiskFault;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
@@ -103,9 +103,9 @@ class NodeFailureTest {
     StockGit git = StockGit.init(directory, site.node(0).remoteUrl(user, project));
     String acknowledgedId = git.commitFile("file", "content", "Add a file");
     try {
-      failDiskWrites(site.node(1));
+      cluster.disk(site.node(1)).injectFault(DiskFault.FAILED_WRITE);
       git.run("push", "origin", "HEAD:refs/heads/first");
-      failDiskWrites(site.node(2));
+      cluster.disk(site.node(2)).injectFault(DiskFault.FAILED_WRITE);
       assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").isSuccessful()).isFalse();
     } finally {
       listOtherNodes(site.node(0)).forEach(node -> cluster.process(node).kill());
@@ -116,13 +116,6 @@ class NodeFailureTest {
       assertThat(git.listRemoteRefs(node.remoteUrl(user, project)))
           .containsEntry("refs/heads/first", acknowledgedId);
     }
-  }
-
-  private void failDiskWrites(TestNode node) {
-    long processId = cluster.process(node).findHandle().orElseThrow().pid();
-    ProcessResult.run(
-            new ProcessBuilder("prlimit", "--pid=" + processId, "--fsize=0"), TestCluster.TIMEOUT)
-        .requireSuccess();
   }
 
   private List<TestNode> listOtherNodes(TestNode excluded) {
