@@ -16,12 +16,16 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** The response to a push: a status for each ref, and the lines that Git prints as "remote:". */
 final class PushReport {
+  static final String OUTCOME_UNKNOWN = "outcome unknown";
+
   private final PushRequest request;
+  private final boolean mayBeRepeat;
   private final Map<String, String> rejectionsByName = new HashMap<>();
   private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
-  PushReport(PushRequest request) {
+  PushReport(PushRequest request, boolean mayBeRepeat) {
     this.request = request;
+    this.mayBeRepeat = mayBeRepeat;
     // A ref is reported as written only after an explicit acceptance.
     request
         .commands()
@@ -81,9 +85,20 @@ final class PushReport {
       String name = sanitize(command.name());
       String reason = rejectionsByName.get(command.name());
       packets.writeString(
-          reason == null ? "ok " + name + "\n" : "ng " + name + " " + sanitize(reason) + "\n");
+          reason == null
+              ? "ok " + name + "\n"
+              : "ng " + name + " " + formatRejection(reason) + "\n");
     }
     packets.end();
+  }
+
+  private String formatRejection(String reason) {
+    return sanitize(
+        mayBeRepeat && !reason.equals(OUTCOME_UNKNOWN)
+            ? OUTCOME_UNKNOWN
+                + ": Git may have sent this push twice, and this attempt failed: "
+                + reason
+            : reason);
   }
 
   private static OutputStream openBand(int channel, OutputStream output) {

@@ -82,15 +82,10 @@ public final class PushService {
   /**
    * Reads a push and writes its report, which the caller must flush.
    *
-   * @param baseUrl the site's URL, for links to reviews
    * @throws RefusedException if the request is too malformed for a report
    */
   public void receive(
-      ProjectAccess access,
-      String requestId,
-      String baseUrl,
-      InputStream input,
-      OutputStream output)
+      ProjectAccess access, PushOrigin origin, InputStream input, OutputStream output)
       throws IOException {
     access.require(Permission.WRITE);
     Timer.Sample sample = Timer.start();
@@ -98,14 +93,14 @@ public final class PushService {
     if (request.commands().isEmpty()) {
       return;
     }
-    PushReport report = new PushReport(request);
+    PushReport report = new PushReport(request, origin.mayBeRepeat());
     try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login())) {
       readOptimistically(
           access.projectId(),
           request,
           input,
           project ->
-              new Receiver(access, requestId, baseUrl, request, project, report)
+              new Receiver(access, origin, request, project, report)
                   .receive(transfer, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
@@ -165,22 +160,19 @@ public final class PushService {
   /** Checks and submits one push, and enters each outcome in its report. */
   private final class Receiver implements PushOperation.Listener {
     private final ProjectAccess access;
-    private final String requestId;
-    private final String baseUrl;
+    private final PushOrigin origin;
     private final PushRequest request;
     private final ProjectHandle project;
     private final PushReport report;
 
     Receiver(
         ProjectAccess access,
-        String requestId,
-        String baseUrl,
+        PushOrigin origin,
         PushRequest request,
         ProjectHandle project,
         PushReport report) {
       this.access = access;
-      this.requestId = requestId;
-      this.baseUrl = baseUrl;
+      this.origin = origin;
       this.request = request;
       this.project = project;
       this.report = report;
@@ -200,7 +192,7 @@ public final class PushService {
             || (request.isAtomic() && updates.size() < request.commands().size())) {
           return;
         }
-        Command.Builder template = access.newCommand(requestId);
+        Command.Builder template = access.newCommand(origin.requestId());
         if (quarantine != null) {
           template.setObjects(quarantine.payload());
         }
@@ -250,7 +242,7 @@ public final class PushService {
       if (result.getReviewsCount() > 0) {
         report.addParagraph(
             ReviewUploads.describeResults(
-                result.getReviewsList(), baseUrl + "/" + access.fullName()));
+                result.getReviewsList(), origin.baseUrl() + "/" + access.fullName()));
       }
     }
 
@@ -278,7 +270,7 @@ public final class PushService {
 
     @Override
     public void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception) {
-      updates.forEach(update -> report.reject(update.getName(), "outcome unknown"));
+      updates.forEach(update -> report.reject(update.getName(), PushReport.OUTCOME_UNKNOWN));
       report.addParagraph(
           List.of(
               "The push may or may not take effect: " + exception.getMessage(),

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import com.google.common.base.Strings;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -59,9 +60,6 @@ final class SmartHttpRoutes {
     if (service.equals(UPLOAD_PACK)) {
       fetches.advertise(request.access(), version, /* stateless= */ true, output);
     } else {
-      // If a reused connection breaks, libcurl silently repeats the POST, and Git would report the
-      // repeat's refusal for a push that took effect. It never repeats on a new connection.
-      request.http().header("Connection", "close");
       pushes.advertise(request.access(), output);
     }
   }
@@ -81,13 +79,21 @@ final class SmartHttpRoutes {
     try (InputStream input = openRequest(request, RECEIVE_PACK)) {
       pushes.receive(
           request.access(),
-          request.traceId(),
-          request.baseUrl(),
+          new PushOrigin(request.traceId(), request.baseUrl(), mayBeRepeat(request)),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
       var _ = input.read();
     }
+  }
+
+  /**
+   * Git sends a push on the connection of the advertisement. If that breaks before the response
+   * begins, libcurl silently sends the push again on a new one.
+   */
+  private static boolean mayBeRepeat(RequestContext request) {
+    return request.startsConnection()
+        && Strings.nullToEmpty(request.http().userAgent()).startsWith("git/");
   }
 
   private static ProtocolVersion getVersion(RequestContext request) {

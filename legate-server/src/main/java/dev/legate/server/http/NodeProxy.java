@@ -107,6 +107,7 @@ final class NodeProxy {
                 http.getContentLengthLong() > 0 || http.getHeader("Transfer-Encoding") != null)
             .setTraceId(request.traceId())
             .setClientAddress(request.clientAddress())
+            .setStartsConnection(request.startsConnection())
             .setBaseUrl(request.baseUrl());
     for (String name : Collections.list(http.getHeaderNames())) {
       if (!CONNECTION_HEADERS.contains(name)) {

@@ -82,7 +82,11 @@ final class ProxyReceiver {
     origins.put(
         originKey,
         new RequestOrigin(
-            head.getTraceId(), head.getClientAddress(), head.getBaseUrl(), /* proxied= */ true));
+            head.getTraceId(),
+            head.getClientAddress(),
+            head.getBaseUrl(),
+            head.getStartsConnection(),
+            /* proxied= */ true));
     try {
       URI uri =
           URI.create(

@@ -80,6 +80,11 @@ public final class RequestContext {
     return origin.clientAddress();
   }
 
+  /** Returns whether this is known to be the first request on the client's connection. */
+  public boolean startsConnection() {
+    return origin.startsConnection();
+  }
+
   /** Returns the token that this session's forms must send, or "" without a session. */
   public String csrfToken() {
     return csrfToken;

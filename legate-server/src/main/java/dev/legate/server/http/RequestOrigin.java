@@ -4,20 +4,42 @@ import com.google.common.base.CharMatcher;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.Collections;
 import java.util.List;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 
 /**
  * What the node that accepted a request's connection knows about it.
  *
  * @param baseUrl the URL under which the client reaches this site
+ * @param startsConnection the request is known to be the first on the client's connection
  * @param proxied another node of this site accepted the connection
  */
-record RequestOrigin(String traceId, String clientAddress, String baseUrl, boolean proxied) {
+record RequestOrigin(
+    String traceId,
+    String clientAddress,
+    String baseUrl,
+    boolean startsConnection,
+    boolean proxied) {
+  /** An HTTP proxy sets this to 1 for the first request on a client's connection. */
+  private static final String FIRST_REQUEST_HEADER = "X-First-Request";
+
   static RequestOrigin of(HttpServletRequest request, HttpConfig config) {
     return new RequestOrigin(
         RequestIds.generate(),
         resolveAddress(request, config),
         resolveBaseUrl(request, config),
-        false);
+        isFirstOnConnection(request, config),
+        /* proxied= */ false);
+  }
+
+  private static boolean isFirstOnConnection(HttpServletRequest request, HttpConfig config) {
+    if (config.behindTlsProxy() || request.getHeader("X-Forwarded-For") != null) {
+      return "1".equals(request.getHeader(FIRST_REQUEST_HEADER));
+    }
+    return ServletContextRequest.getServletContextRequest(request)
+            .getConnectionMetaData()
+            .getConnection()
+            .getMessagesIn()
+        == 1;
   }
 
   private static String resolveAddress(HttpServletRequest request, HttpConfig config) {

@@ -14,6 +14,7 @@ import dev.legate.server.auth.proto.Credential;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
+import dev.legate.server.git.PushOrigin;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
@@ -90,7 +91,12 @@ final class GitSessions {
     if (session.getPush()) {
       git.pushes().advertise(access, output);
       output.flush();
-      git.pushes().receive(access, session.getRequestId(), baseUrl, input, output);
+      git.pushes()
+          .receive(
+              access,
+              new PushOrigin(session.getRequestId(), baseUrl, /* mayBeRepeat= */ false),
+              input,
+              output);
     } else {
       git.fetches()
           .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);

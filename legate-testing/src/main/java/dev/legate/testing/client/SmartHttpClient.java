@@ -172,7 +172,7 @@ public final class SmartHttpClient {
 
   private HttpRequest.Builder newRequest(String path) {
     return HttpRequest.newBuilder(URI.create(repositoryUrl + path))
-        .header("User-Agent", "git/legate-testing")
+        .header("User-Agent", "legate-testing")
         .header("Authorization", authorization);
   }
 

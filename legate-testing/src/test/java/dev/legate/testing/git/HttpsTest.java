@@ -42,7 +42,10 @@ class HttpsTest {
 
       await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> git.run("ls-remote"));
       git.commitFile("a", "1", "First");
-      git.run("push", "origin", "main");
+      assertThat(
+              git.withEnvironment("GIT_CURL_VERBOSE", "1").run("push", "origin", "main").stderr())
+          .as("a push needs one TLS handshake")
+          .containsOnlyOnce("SSL connection using");
       git.commitFile("a", "2", "Second");
       assertThat(git.run("push", "origin", "HEAD:refs/for/main").stderr())
           .containsPattern("https://" + HOST + ":\\d+/.*/pull/\\d+");

@@ -9,6 +9,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,14 +44,7 @@ class NodeLifecycleTest {
 
     for (TestNode node : cluster.nodes()) {
       String commitId = git.commitFile("a 100%.bin", createRandomBytes(2 << 20), "Replace a file");
-      String trace =
-          git.withEnvironment("GIT_CURL_VERBOSE", "1")
-              .run("push", node.remoteUrl(user, project), "main")
-              .stderr();
-
-      assertThat(trace)
-          .as("the POST starts a connection, so libcurl cannot repeat it")
-          .containsPattern("(?s)Connection: close.*POST /");
+      git.run("push", node.remoteUrl(user, project), "main");
 
       assertThat(
               StockGit.clone(directory.resolve(node.name()), node.remoteUrl(user, project))
@@ -58,6 +52,30 @@ class NodeLifecycleTest {
           .isEqualTo(commitId);
       JsonNode commit = node.api(user).get(project.apiPath("/commits?path=a%20100%25.bin")).path(0);
       assertThat(commit.path("sha").asText()).isEqualTo(commitId);
+    }
+  }
+
+  @Test
+  void neverRefusesAPushThatGitRepeatedAfterItTookEffect(@TempDir Path directory)
+      throws IOException {
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
+
+    for (TestNode node : cluster.nodes()) {
+      String commitId = git.commitFile("node.txt", node.name(), "Name a node");
+      String url = node.remoteUrl(user, project);
+      try (var proxy = new ResponseDroppingProxy(node.url())) {
+        var repeated =
+            git.tryRun(
+                "push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main");
+
+        assertThat(proxy.countPushes()).isEqualTo(2);
+        assertThat(repeated.stderr()).contains("outcome unknown");
+      }
+      assertThat(git.listRemoteRefs(url)).containsEntry("refs/heads/main", commitId);
+      assertThat(git.tryRun("push", url, ":main").stderr())
+          .contains("remote rejected")
+          .doesNotContain("outcome unknown");
     }
   }
 
