@@ -77,6 +77,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             settings.site(),
             new InetSocketAddress(settings.bindHost(), settings.self().rpcPort()),
             settings.tls());
+    rpcServer.refuseRemovedNodes(caller ->
+        caller.site().equals(settings.site()) && context.topology().isRemoved(caller.node()));
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
     projectDirectory = new ProjectDirectory(this, localCatalog);
@@ -277,7 +279,14 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     if (!startedUp && !Placements.listProjectShards(topology).isEmpty()) {
       startedUp = topology.getShardsList().stream().allMatch(this::hasStartedUp);
     }
-    return startedUp && Placements.findNode(topology, nodeName()).isPresent();
+    // Load balancers must drop a leaving node before its peers start to refuse its calls.
+    return startedUp
+        && Placements.findNode(topology, nodeName()).filter(node -> !node.getLeaving()).isPresent();
+  }
+
+  @Override
+  public List<String> listRemovedNodes() {
+    return context.topology().get().getRemovedNodesList();
   }
 
   @Override

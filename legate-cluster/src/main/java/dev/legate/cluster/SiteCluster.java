@@ -83,6 +83,9 @@ public interface SiteCluster {
 
   List<NodeAddress> listNodes();
 
+  /** Returns the names of the nodes that have left the site, whose certificates are revoked. */
+  List<String> listRemovedNodes();
+
   /** Returns whether this node believes that it leads the shard. No safety rule may rely on it. */
   boolean isLeader(int shardId);
 

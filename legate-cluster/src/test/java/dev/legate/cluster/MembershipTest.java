@@ -3,9 +3,12 @@ package dev.legate.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import dev.legate.cluster.admin.BackupArchive;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.admin.NodeAdministration;
+import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,6 +41,15 @@ class MembershipTest {
 
       site.getNode("e").administration().removeNode("a", false);
       TestSite.waitUntil(() -> site.getNode("e").listNodes().size() == 4);
+      RpcChannel channel = site.getNode("a").getChannel("e", "test");
+      RpcMethod<Empty, Empty> method =
+          RpcMethod.unary("Test/Echo", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+      site.getNode("e").rpcServer().register(method, (_, request) -> request);
+      assertThatThrownBy(() -> channel.call(method, Empty.getDefaultInstance(), TestSite.TIMEOUT))
+          .hasStackTraceContaining("node a was removed");
+      assertThatThrownBy(
+              () -> site.getNode("e").administration().addNode(site.getSettings("a").self()))
+          .hasMessageContaining("revoked its certificate");
       site.stop("a");
 
       assertProjectsReadable(site, "e");

@@ -91,6 +91,12 @@ public final class NodeAdministration {
   }
 
   private static Topology withNode(Topology topology, NodeAddress address) {
+    if (topology.getRemovedNodesList().contains(address.name())) {
+      throw new RefusedException(
+          Refusal.Code.INVALID,
+          "node %s was removed, which revoked its certificate; add the machine under a new name"
+              .formatted(address.name()));
+    }
     if (Placements.findNode(topology, address.name()).isPresent()) {
       throw new RefusedException(
           Refusal.Code.ALREADY_EXISTS, "node %s is already in the site".formatted(address.name()));

@@ -140,6 +140,10 @@ public final class ConsensusNode implements AutoCloseable {
   }
 
   private byte[] handleRequest(String callerNode, PeerRequest request) throws IOException {
+    if (peers.isRemoved(callerNode)) {
+      throw new IOException(
+          "node %s was removed from site %s".formatted(callerNode, settings.site()));
+    }
     int groupId = request.groupId();
     return switch (request.operation()) {
       case GET_STATUS -> {

@@ -8,6 +8,9 @@ import java.util.Optional;
 public interface PeerDirectory {
   Optional<NodeAddress> findAddress(String node);
 
+  /** Returns whether {@code node} has left the site, which revokes its certificate. */
+  boolean isRemoved(String node);
+
   /** Returns the nodes to ask about a group. Their answers name the actual members. */
   List<String> listExpectedMembers(int groupId);
 }

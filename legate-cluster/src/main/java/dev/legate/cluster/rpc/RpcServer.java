@@ -22,8 +22,11 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,7 @@ public final class RpcServer implements AutoCloseable {
 
   private final String site;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final List<Predicate<NodeIdentity>> removalChecks = new CopyOnWriteArrayList<>();
   private final Server server;
 
   public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
@@ -99,6 +103,11 @@ public final class RpcServer implements AutoCloseable {
         method.name());
   }
 
+  /** Refuses every later call from a node for which {@code isRemoved} holds. It must not block. */
+  public void refuseRemovedNodes(Predicate<NodeIdentity> isRemoved) {
+    removalChecks.add(isRemoved);
+  }
+
   public void start() throws IOException {
     server.start();
   }
@@ -126,6 +135,12 @@ public final class RpcServer implements AutoCloseable {
               requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
     } catch (SSLPeerUnverifiedException e) {
       return rejectCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
+    }
+    if (removalChecks.stream().anyMatch(isRemoved -> isRemoved.test(caller))) {
+      return rejectCall(
+          call,
+          Status.PERMISSION_DENIED.withDescription(
+              "node %s was removed from site %s".formatted(caller.node(), caller.site())));
     }
     if (!method.otherSitesAllowed() && !caller.site().equals(site)) {
       return rejectCall(

@@ -136,6 +136,11 @@ public final class PlacementPlanner {
         plan.getNodesList().stream()
             .filter(node -> !node.getLeaving() || holders.contains(node.getName()))
             .toList();
+    plan.addAllRemovedNodes(
+        plan.getNodesList().stream()
+            .filter(node -> !remaining.contains(node))
+            .map(TopologyNode::getName)
+            .toList());
     plan.clearNodes().addAllNodes(remaining);
   }
 

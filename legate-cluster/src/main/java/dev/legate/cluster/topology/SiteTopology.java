@@ -101,7 +101,13 @@ public final class SiteTopology implements PeerDirectory {
   @Override
   public Optional<NodeAddress> findAddress(String node) {
     return Optional.ofNullable(configuredNodes.get(node))
-        .or(() -> Placements.findNode(topology, node).map(SiteTopology::toAddress));
+        .or(() -> Placements.findNode(topology, node).map(SiteTopology::toAddress))
+        .filter(_ -> !isRemoved(node));
+  }
+
+  @Override
+  public boolean isRemoved(String node) {
+    return topology.getRemovedNodesList().contains(node);
   }
 
   @Override
@@ -110,6 +116,7 @@ public final class SiteTopology implements PeerDirectory {
     if (shardId == SiteCluster.METADATA_SHARD_ID) {
       // Every voter that this copy names may have been replaced since.
       nodes.addAll(configuredNodes.keySet());
+      nodes.removeIf(this::isRemoved);
     }
     return List.copyOf(nodes);
   }

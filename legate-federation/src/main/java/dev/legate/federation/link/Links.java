@@ -38,6 +38,10 @@ public final class Links {
     this.credits = credits;
     this.meters = meters;
     site.cluster().rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
+    site.cluster()
+        .rpcServer()
+        .refuseRemovedNodes(
+            caller -> linksByPeer.values().stream().anyMatch(link -> link.reportsRemoval(caller)));
   }
 
   public void start() {
@@ -153,6 +157,7 @@ public final class Links {
     return HeartbeatReply.newBuilder()
         .setReady(site.cluster().isReady() && site.tasks().isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(caller, heartbeat.getBacklogBytesPerSecond()))
+        .addAllRemovedNodes(site.cluster().listRemovedNodes())
         .setRetired(site.topology().listRetiredSites().contains(caller.site()))
         .build();
   }

@@ -21,6 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ public final class PeerLink {
   private final Cache<Long, String> holdersByProject =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ROUTE_COUNT).build();
 
+  private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
   private final CountDownLatch firstContact = new CountDownLatch(1);
   private final Deadline firstContactDeadline;
   private Instant lastContactTime;
@@ -120,6 +123,10 @@ public final class PeerLink {
     return addresses;
   }
 
+  boolean reportsRemoval(NodeIdentity node) {
+    return node.site().equals(peer) && removedNodes.contains(node.node());
+  }
+
   boolean reportsRetirement() {
     return streamContacts().anyMatch(contact -> contact.reply().getRetired());
   }
@@ -128,7 +135,7 @@ public final class PeerLink {
   Optional<PeerNode> selectNode(long projectId) {
     String holder = holdersByProject.getIfPresent(projectId);
     return nodes.stream()
-        .filter(PeerNode::isReachable)
+        .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
             Comparator.comparing(PeerNode::isReady)
                 .thenComparing(node -> node.name().equals(holder))
@@ -178,6 +185,7 @@ public final class PeerLink {
         // A request that raced with the start of the cut may have left a half-open connection.
         node.dropDataConnections();
       }
+      removedNodes.addAll(reply.getRemovedNodesList());
       node.markReachable(contact);
       recordContact(contact);
     } catch (RpcException e) {

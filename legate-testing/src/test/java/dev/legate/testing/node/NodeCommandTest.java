@@ -58,6 +58,10 @@ class NodeCommandTest {
                         node.path("shards").size() >= 3 && node.path("moving_shards").isEmpty()));
         site.runCli(admin, "node", "remove", site.node(0).name()).requireSuccess();
         await().atMost(TestCluster.TIMEOUT).until(() -> listNodes(cluster).size() == 3);
+        // The removed node still runs with its certificate, but can no longer read the catalog.
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> site.node(0).api(admin).send("GET", "/api/v3/user", null).status() == 503);
         cluster.process(site.node(0)).kill();
         pushes.awaitProgress();
         pushes.stopAndVerify(site.nodes().subList(1, 4));
