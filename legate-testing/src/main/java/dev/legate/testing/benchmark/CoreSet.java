@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Splitter;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.client.ProcessResult;
 import java.io.IOException;
@@ -43,6 +44,18 @@ public record CoreSet(int first, int count) {
             () -> ProcessResult.run(taskset, Duration.ofSeconds(10)).isSuccessful()),
         "%s failed",
         taskset.command());
+  }
+
+  /** Returns how long these processors have run any process since the machine started. */
+  public Duration readBusyTime() throws IOException {
+    long ticks = 0;
+    for (String line :
+        Files.readAllLines(Path.of("/proc/stat")).subList(1 + first, 1 + first + count)) {
+      // The user, nice and system columns; see proc_stat(5).
+      ticks +=
+          Splitter.on(' ').splitToStream(line).skip(1).limit(3).mapToLong(Long::parseLong).sum();
+    }
+    return Duration.ofMillis(10 * ticks);
   }
 
   /** Returns the list in the syntax of taskset(1). */

@@ -40,6 +40,11 @@ public final class Latencies {
     micros.recordValue(FAILURE_MICROS);
   }
 
+  public void addAll(Latencies other) {
+    micros.add(other.micros);
+    failureCount.addAndGet(other.getFailureCount());
+  }
+
   public long getCount() {
     return micros.getTotalCount();
   }

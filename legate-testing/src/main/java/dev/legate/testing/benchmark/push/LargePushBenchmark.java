@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
     description =
         "Pushes gigabytes with stock Git to nodes with a 512 MiB heap, beside small pushes.")
 public final class LargePushBenchmark implements Callable<Integer> {
-  private static final int FILE_MEBIBYTES = 64;
   private static final int SMALL_PUSH_RATE = 70;
   private static final Duration INTERVAL = Duration.ofSeconds(15);
   private static final String BRANCH = "refs/heads/" + GitServer.SITE + "/large";
@@ -38,11 +37,8 @@ public final class LargePushBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     options.confineClients();
     try (LegateServer server = new LegateServer(options, "-Xmx512m");
-        WorkingCopy workingCopy = WorkingCopy.generate(options.createDirectory("client"), 100)) {
-      workingCopy.disableCompression();
-      for (int i = 0; i < mebibytes / FILE_MEBIBYTES; i++) {
-        workingCopy.commit(FILE_MEBIBYTES << 20);
-      }
+        WorkingCopy workingCopy =
+            WorkingCopy.generateLarge(options.createDirectory("client"), mebibytes)) {
       Remote remote = server.createProjects("large", 1).getFirst();
       Dataset dataset = server.createDataset("small", 20, 500);
       options.warmUp(ServerKind.LEGATE, server);

@@ -1,9 +1,12 @@
 package dev.legate.testing.benchmark.push;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import com.google.common.io.Closer;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.ClosedLoop;
+import dev.legate.testing.benchmark.CoreSet;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.OpenLoop;
 import dev.legate.testing.benchmark.Parallel;
@@ -30,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
@@ -44,18 +49,10 @@ import picocli.CommandLine.Option;
 public final class PeakBenchmark implements Callable<Integer> {
   private static final int FETCHES_PER_PUSH = 5;
   private static final int REVIEW_COUNT = 100;
-  private static final int DEVELOPER_COUNT = 8;
+  private static final int DEVELOPER_COUNT = 16;
   private static final int FIRST_DEVELOPER_PROJECT = 21;
-  private static final int STOCK_PUSH_RATE = 10;
-
-  /** What else happens during a phase. */
-  enum Disturbance {
-    NONE,
-    /** 64 clients clone the monorepo without pause. */
-    CLONE_STORM,
-    /** One user pushes from 200 connections without pause. */
-    FLOOD
-  }
+  private static final String SMALL_STOCK_PUSH = "stock push, small";
+  private static final String REPLICA_PUSH = "replica push";
 
   @Mixin private final ServerOptions options = new ServerOptions();
 
@@ -72,13 +69,32 @@ public final class PeakBenchmark implements Callable<Integer> {
   private Duration duration = Duration.ZERO;
 
   @Option(names = "--phases", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-  private List<Disturbance> phases =
-      List.of(Disturbance.NONE, Disturbance.NONE, Disturbance.CLONE_STORM, Disturbance.FLOOD);
+  private List<Disturbances.Kind> phases = List.of(Disturbances.Kind.values());
+
+  @Option(names = "--rounds", description = "Repetitions of the phases, after one untimed phase.")
+  private int roundCount = 1;
+
+  @Option(names = "--stock-rate", description = "Pushes a second with stock Git.")
+  private int stockPushRate = 10;
+
+  @Option(names = "--large-push-mebibytes", description = "Size of the push in LARGE_PUSH.")
+  private int largePushMebibytes = 1024;
+
+  @Option(names = "--skip-restart", description = "Does not time the restart of nodes.")
+  private boolean skipsRestart;
+
+  private final Table<String, Disturbances.Kind, Latencies> totals = TreeBasedTable.create();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     options.confineClients();
     try (Closer closer = Closer.create()) {
+      FutureTask<WorkingCopy> largeHistory =
+          new FutureTask<>(() ->
+              WorkingCopy.generateLarge(
+                  options.createDirectory("client"),
+                  phases.contains(Disturbances.Kind.LARGE_PUSH) ? largePushMebibytes : 0));
+      Thread.ofPlatform().start(largeHistory);
       LegateServer server = closer.register(new LegateServer(options));
       Dataset replica = server.createDataset("project", projectCount, monorepoFileCount);
       Dataset primary = replica.addSite(server.cluster().primary().name(), server::toPrimary);
@@ -89,43 +105,52 @@ public final class PeakBenchmark implements Callable<Integer> {
       List<SiteLoad> loads =
           List.of(new SiteLoad("replica", replica), new SiteLoad("primary", primary));
       options.warmUp(ServerKind.LEGATE, server);
-      for (Disturbance disturbance : phases) {
-        System.out.println("Disturbance: " + disturbance);
-        ProcessUsage before = ProcessUsage.read(server.listProcesses());
-        runPhase(loads, developers, disturbance, replica);
-        printUsage(server, before);
+      warmUpFetches(replica);
+      Disturbances disturbances =
+          closer.register(new Disturbances(server, replica, largeHistory.get()));
+      var _ = runLoad(loads, developers);
+      for (int round = 0; round < roundCount; round++) {
+        for (Disturbances.Kind kind : phases) {
+          server.cluster().awaitConvergence();
+          System.out.println("Disturbance: " + kind);
+          CompletableFuture<Latencies> disturbance = disturbances.start(kind, duration);
+          measureUsage(server, () -> recordResults(kind, runLoad(loads, developers)));
+          printResult("disturbance", disturbance.join());
+        }
       }
+      printTotals();
       server.verify(replica);
       server.verify(primary);
-      measureRestart(server.cluster());
+      if (!skipsRestart) {
+        measureRestart(server.cluster());
+      }
     }
     return 0;
   }
 
-  private void runPhase(
-      List<SiteLoad> loads, List<Developer> developers, Disturbance disturbance, Dataset replica) {
-    Map<String, CompletableFuture<Latencies>> results = new LinkedHashMap<>();
-    loads.forEach(load -> load.start(results));
-    SyntheticProject monorepo = replica.getProject(0);
-    switch (disturbance) {
-      case NONE -> {}
-      case CLONE_STORM ->
-          results.put(
-              "clone",
-              startClosedLoop(
-                  64,
-                  () ->
-                      monorepo
-                          .remote()
-                          .createClient()
-                          .fetch(List.of(replica.getMainTip(0).id()), List.of())));
-      case FLOOD ->
-          results.put("flooding push", startClosedLoop(200, () -> monorepo.pushCommit(0)));
-    }
+  /** Lets the nodes compile the fetch path, which the pushes of the common warm-up do not run. */
+  private void warmUpFetches(Dataset dataset) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    ClosedLoop.start(
+            DEVELOPER_COUNT,
+            () -> System.nanoTime() - endNanos < 0,
+            () -> {
+              SyntheticProject project = dataset.drawProject();
+              project.pushCommit(0);
+              for (int i = 0; i < FETCHES_PER_PUSH; i++) {
+                project.fetchCommit();
+              }
+            })
+        .join();
+  }
+
+  private Map<String, Latencies> runLoad(List<SiteLoad> loads, List<Developer> developers) {
+    Map<String, CompletableFuture<Latencies>> background = new LinkedHashMap<>();
+    loads.forEach(load -> load.start(background));
     Map<Integer, Latencies> stockPushesBySize = new ConcurrentSkipListMap<>();
     AtomicInteger pushCount = new AtomicInteger();
     OpenLoop.run(
-        STOCK_PUSH_RATE,
+        stockPushRate,
         duration,
         () -> {
           int binaryBytes = drawBinaryBytes();
@@ -135,15 +160,26 @@ public final class PeakBenchmark implements Callable<Integer> {
                   binaryBytes,
                   stockPushesBySize.computeIfAbsent(binaryBytes, _ -> new Latencies()));
         });
+    Map<String, Latencies> results = new LinkedHashMap<>();
     stockPushesBySize.forEach((size, latencies) ->
-        printResult("stock push, " + (size == 0 ? "small" : size / 1000 + " KB"), latencies));
-    results.forEach((name, latencies) -> printResult(name, latencies.join()));
+        results.put(
+            size == 0 ? SMALL_STOCK_PUSH : "stock push, " + size / 1000 + " KB", latencies));
+    background.forEach((name, latencies) -> results.put(name, latencies.join()));
+    return results;
   }
 
-  private CompletableFuture<Latencies> startClosedLoop(
-      int clientCount, Latencies.Operation operation) {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    return ClosedLoop.start(clientCount, () -> System.nanoTime() - endNanos < 0, operation);
+  private void recordResults(Disturbances.Kind kind, Map<String, Latencies> results) {
+    results.forEach((name, latencies) -> {
+      printResult(name, latencies);
+      totals.row(name).computeIfAbsent(kind, _ -> new Latencies()).addAll(latencies);
+    });
+  }
+
+  private void printTotals() {
+    for (String name : List.of(SMALL_STOCK_PUSH, REPLICA_PUSH)) {
+      System.out.println("All rounds: " + name);
+      totals.row(name).forEach((kind, latencies) -> printResult(kind.name(), latencies));
+    }
   }
 
   private Developer createDeveloper(Dataset dataset, int projectIndex) throws IOException {
@@ -154,7 +190,14 @@ public final class PeakBenchmark implements Callable<Integer> {
             options.createDirectory("client"), remote, dataset.getMainTip(projectIndex)));
   }
 
-  private void printUsage(LegateServer server, ProcessUsage before) {
+  private void measureUsage(LegateServer server, Runnable phase) throws IOException {
+    CoreSet clientCores = options.getClientCores();
+    Duration clientTimeBefore = clientCores.readBusyTime();
+    ProcessUsage before = ProcessUsage.read(server.listProcesses());
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    phase.run();
+    double elapsedMillis = (double) stopwatch.elapsed().toMillis();
+    Duration clientTime = clientCores.readBusyTime().minus(clientTimeBefore);
     Duration cpuTime = ProcessUsage.read(server.listProcesses()).cpuTime().minus(before.cpuTime());
     List<Long> residentMebibytes =
         server.cluster().sites().stream()
@@ -162,8 +205,11 @@ public final class PeakBenchmark implements Callable<Integer> {
             .map(process -> ProcessUsage.read(List.of(process)).residentBytes() >> 20)
             .toList();
     System.out.printf(
-        "  replica CPU %.1f cores; RSS of each node in MiB %s%n",
-        (double) cpuTime.toMillis() / duration.toMillis(), residentMebibytes);
+        "  replica CPU %.1f cores; clients %.1f of %d cores; RSS of each node in MiB %s%n",
+        cpuTime.toMillis() / elapsedMillis,
+        clientTime.toMillis() / elapsedMillis,
+        clientCores.count(),
+        residentMebibytes);
   }
 
   private static void measureRestart(TestCluster cluster) {

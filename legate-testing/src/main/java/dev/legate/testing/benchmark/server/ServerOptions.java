@@ -2,7 +2,6 @@ package dev.legate.testing.benchmark.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.CoreSet;
@@ -65,8 +64,7 @@ public final class ServerOptions {
         "--cores=%s needs more than twice as many processors, but there are %s",
         coreCount,
         machineCoreCount);
-    new CoreSet(firstCore + 2 * coreCount, machineCoreCount - 2 * coreCount)
-        .confine(ProcessHandle.current());
+    getClientCores().confine(ProcessHandle.current());
   }
 
   /** Fills the caches of {@code server} and lets it compile, on projects of their own. */
@@ -99,15 +97,11 @@ public final class ServerOptions {
    * machine. Unlike process accounting, it includes CGI processes that nobody waits for.
    */
   public Duration readServerBusyTime() throws IOException {
-    long ticks = 0;
-    for (String line :
-        Files.readAllLines(Path.of("/proc/stat"))
-            .subList(1 + firstCore, 1 + firstCore + coreCount)) {
-      // The user, nice and system columns; see proc_stat(5).
-      ticks +=
-          Splitter.on(' ').splitToStream(line).skip(1).limit(3).mapToLong(Long::parseLong).sum();
-    }
-    return Duration.ofMillis(10 * ticks);
+    return getServerCores().readBusyTime();
+  }
+
+  public CoreSet getClientCores() {
+    return new CoreSet(firstCore + 2 * coreCount, machineCoreCount - 2 * coreCount);
   }
 
   CoreSet getServerCores() {

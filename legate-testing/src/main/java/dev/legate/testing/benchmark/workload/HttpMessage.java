@@ -45,7 +45,7 @@ public record HttpMessage(String startLine, Map<String, String> headers, String 
     return new HttpMessage(startLine, headers, body.toString(ISO_8859_1));
   }
 
-  private static String readLine(InputStream input) throws IOException {
+  static String readLine(InputStream input) throws IOException {
     StringBuilder line = new StringBuilder();
     for (int value = input.read(); value != '\n'; value = input.read()) {
       if (value < 0) {

@@ -61,7 +61,7 @@ public final class SyntheticProject {
       SourceCommit commit =
           parent.createChild(pack, binaryBytes, "Change a file", ThreadLocalRandom.current());
       RefCommand command = new RefCommand(branch.name, parent.id(), commit.id());
-      PushExchange.run(remote, command, pack.build());
+      GitExchange.push(remote, command, pack.build());
       branch.tip = commit;
       branch.lastUpdate = command;
     } catch (IOException e) {
@@ -85,6 +85,11 @@ public final class SyntheticProject {
           .fetch(List.of(update.newId()), List.of(update.oldId()))
           .verify(id -> !id.equals(update.newId()));
     }
+  }
+
+  /** Receives all that {@code tip} reaches, as a clone of one branch does. */
+  public void cloneHistory(SourceCommit tip) throws IOException {
+    GitExchange.cloneHistory(remote, tip.id());
   }
 
   /** Checks that {@code copy} has the last acknowledged commit of each branch without failures. */

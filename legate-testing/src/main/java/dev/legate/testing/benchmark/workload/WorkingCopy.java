@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A repository of generated commits that stock Git pushes. Closing deletes it. */
 public final class WorkingCopy implements Closeable {
+  private static final int LARGE_FILE_MEBIBYTES = 64;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final StockGit git;
@@ -36,6 +37,18 @@ public final class WorkingCopy implements Closeable {
     return copy;
   }
 
+  /** Generates a history with {@code mebibytes} of random bytes, rounded down to whole files. */
+  public static WorkingCopy generateLarge(Path directory, int mebibytes) throws IOException {
+    WorkingCopy copy = generate(directory, 100);
+    // Git would spend minutes on compressing them.
+    copy.git.run("config", "core.compression", "0");
+    copy.git.run("config", "pack.window", "0");
+    for (int i = 0; i < mebibytes / LARGE_FILE_MEBIBYTES; i++) {
+      copy.commit(LARGE_FILE_MEBIBYTES << 20);
+    }
+    return copy;
+  }
+
   /** Clones {@code remote}, whose main branch is at {@code tip}. */
   public static WorkingCopy clone(Path directory, Remote remote, SourceCommit tip) {
     StockGit git = StockGit.inDirectory(directory);
@@ -50,12 +63,6 @@ public final class WorkingCopy implements Closeable {
     PackBuilder pack = new PackBuilder();
     tip = tip.createChild(pack, binaryBytes, "Change a file", ThreadLocalRandom.current());
     store(pack, "unpack-objects", "-q");
-  }
-
-  /** Spares Git the minutes that it would spend on gigabytes of random bytes. */
-  public void disableCompression() {
-    git.run("config", "core.compression", "0");
-    git.run("config", "pack.window", "0");
   }
 
   public void push(Remote remote, String refName) {
