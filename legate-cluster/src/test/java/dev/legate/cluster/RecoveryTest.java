@@ -3,7 +3,10 @@ package dev.legate.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.proto.Generations;
+import dev.legate.cluster.proto.StoredGenerations;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
@@ -54,6 +57,35 @@ class RecoveryTest {
     site.rollBackDisk("b");
 
     assertShardWaitsForA();
+  }
+
+  @Test
+  void shardWaitsWhileTwoDisksAreOldCopies() throws IOException {
+    Path currentDisk = rollBackAAndBAfterWriteThatCMissed();
+    site.start("a", "b", "c");
+    assertReadIsRefused("c");
+
+    site.stop("a");
+    site.wipeDisk("a");
+    Files.move(currentDisk, site.getDataDirectory("a"));
+    site.start("a");
+
+    assertNodesRead("new", "a", "b", "c");
+  }
+
+  @Test
+  void operatorEndsWaitForOneOldAndOneEmptyDisk() throws IOException {
+    rollBackAAndBAfterWriteThatCMissed();
+    site.wipeDisk("b");
+    site.start("a", "b", "c");
+    assertReadIsRefused("c");
+
+    site.stop("a", "c");
+    site.wipeDisk("c");
+    forceRecovery("a", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "b", "c");
+    site.start("a", "c");
+
+    assertNodesRead("old", "a", "b", "c");
   }
 
   @Test
@@ -230,6 +262,31 @@ class RecoveryTest {
           && !listLogFiles("a", "log_\\d+-\\d+").isEmpty();
     });
     site.write("a", PROJECT_ID, "key", "new");
+  }
+
+  /** Returns the directory with the disk that node a had before the rollback. */
+  @CanIgnoreReturnValue
+  private Path rollBackAAndBAfterWriteThatCMissed() throws IOException {
+    site.stop("a", "b");
+    site.saveDisk("a");
+    site.saveDisk("b");
+    Map<String, Long> savedGenerations =
+        Map.of("a", readGenerations("a").getOwn(), "b", readGenerations("b").getOwn());
+    site.start("a", "b");
+    site.awaitReady("a", "b");
+    savedGenerations.forEach((node, saved) ->
+        TestSite.waitUntil(() -> readGenerations("c").getWitnessedOrDefault(node, 0) > saved));
+    writeOnlyToAAndBThenStop();
+    Path currentDisk = Files.move(site.getDataDirectory("a"), directory.resolve("current-disk"));
+    site.rollBackDisk("a");
+    site.rollBackDisk("b");
+    return currentDisk;
+  }
+
+  private Generations readGenerations(String node) throws IOException {
+    Path file = site.getDataDirectory(node).resolve("raft/generations");
+    return StoredGenerations.parseFrom(Files.readAllBytes(file))
+        .getGroupsOrDefault(1, Generations.getDefaultInstance());
   }
 
   private void writeOnlyToAAndBThenStop() {

@@ -1,7 +1,9 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
@@ -25,6 +27,11 @@ public final class ConsensusNode implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(ConsensusNode.class);
 
+  /**
+   * A copy of a disk is recognized as old if it was taken two intervals before the last contact.
+   */
+  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
+
   private record Member(String node, int groupId) {}
 
   private final NodeSettings settings;
@@ -32,6 +39,9 @@ public final class ConsensusNode implements AutoCloseable {
   private final PeerDirectory peers;
   private final PeerClient client;
   private final PeerServer server;
+  private final DiskGenerations generations;
+  private final PeriodicTask generationTask =
+      new PeriodicTask("raft-generations", GENERATION_INTERVAL, this::exchangeGenerations);
   private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
   private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls =
       new ConcurrentHashMap<>();
@@ -44,6 +54,7 @@ public final class ConsensusNode implements AutoCloseable {
     this.settings = settings;
     this.config = config;
     this.peers = peers;
+    generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, peers::findAddress);
     server = new PeerServer(settings.site(), tls, this::handleRequest);
@@ -52,6 +63,7 @@ public final class ConsensusNode implements AutoCloseable {
   public void start() throws IOException {
     client.start();
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
+    generationTask.start();
   }
 
   public String nodeName() {
@@ -94,6 +106,7 @@ public final class ConsensusNode implements AutoCloseable {
   public void close() {
     server.close();
     client.close();
+    generationTask.close();
   }
 
   /** Polls do not wait for a slow member, so without sharing their calls would pile up on it. */
@@ -111,6 +124,10 @@ public final class ConsensusNode implements AutoCloseable {
 
   PeerDirectory peers() {
     return peers;
+  }
+
+  DiskGenerations generations() {
+    return generations;
   }
 
   PeerClient client() {
@@ -137,6 +154,13 @@ public final class ConsensusNode implements AutoCloseable {
 
   void removeGroup(int groupId, RatisGroup group) {
     groups.remove(groupId, group);
+  }
+
+  private void exchangeGenerations() throws IOException {
+    if (!groups.isEmpty()) {
+      groups.values().forEach(RatisGroup::requestGenerations);
+      generations.advanceGenerations(Maps.filterValues(groups, RatisGroup::isRecovered).keySet());
+    }
   }
 
   private byte[] handleRequest(String callerNode, PeerRequest request) throws IOException {
@@ -172,6 +196,7 @@ public final class ConsensusNode implements AutoCloseable {
       return MemberStatus.newBuilder()
           .setNode(nodeName())
           .setLastIndex(LogPosition.NONE.index())
+          .setGenerations(generations.getGenerations(groupId))
           .build();
     }
     return getGroup(groupId).getStatus();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -126,6 +127,20 @@ final class RatisGroup implements ConsensusGroup {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
 
+  boolean isRecovered() {
+    return guard.isRecovered();
+  }
+
+  /** Asks the other members for their generations, without waiting for the answers. */
+  void requestGenerations() {
+    for (String node : RatisTypes.toNodeNames(division.getRaftConf().getAllPeers())) {
+      var _ =
+          consensus
+              .requestStatus(node, groupId)
+              .thenAccept(status -> status.ifPresent(this::recordGenerations));
+    }
+  }
+
   @Override
   public MemberStatus getStatus() throws IOException {
     DivisionInfo info = division.getInfo();
@@ -155,6 +170,7 @@ final class RatisGroup implements ConsensusGroup {
         .addAllOldMembers(RatisTypes.toNodeNames(membership.getPreviousPeers()))
         .setMembershipCommitted(membership.getLogEntryIndex() <= commitIndex)
         .setDraining(endpoint.isDraining())
+        .setGenerations(consensus.generations().getGenerations(groupId))
         .build();
   }
 
@@ -300,6 +316,7 @@ final class RatisGroup implements ConsensusGroup {
     }
     if (!recoveryRecorded && getStatus().getRecovered()) {
       directory.markRecovered();
+      consensus.generations().advanceGenerations(Set.of(groupId));
       recoveryRecorded = true;
     }
     endpoint.probeSlowFollowers();
@@ -327,7 +344,10 @@ final class RatisGroup implements ConsensusGroup {
     Optional<Boolean> compared =
         new StatusPoll(consensus, groupId)
             .pollUntil(
-                statuses -> guard.compareLogs(statuses) ? Optional.of(true) : Optional.empty(),
+                statuses -> {
+                  statuses.values().forEach(this::recordGenerations);
+                  return guard.compareLogs(statuses) ? Optional.of(true) : Optional.empty();
+                },
                 Optional.empty(),
                 Deadline.after(COMPARISON_TIMEOUT));
     if (compared.isEmpty() && !Thread.currentThread().isInterrupted()) {
@@ -336,6 +356,10 @@ final class RatisGroup implements ConsensusGroup {
           groupId,
           guard.getWaitReason());
     }
+  }
+
+  private void recordGenerations(MemberStatus status) {
+    consensus.generations().recordStatus(groupId, status);
   }
 
   private LogPosition getLastEntry() throws IOException {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,22 @@ final class RecoveryGuard {
       waitReason =
           "acknowledged writes may be missing because the log was lost on "
               + String.join(", ", emptied);
+      return false;
+    }
+    Set<String> outdated =
+        Sets.filter(
+            Sets.difference(members, emptied),
+            node ->
+                members.stream()
+                    .map(lookup)
+                    .anyMatch(witness -> DiskGenerations.isOutdated(lookup.apply(node), witness)));
+    Set<String> incomplete = Sets.union(emptied, outdated);
+    if (Quorums.isMajority(membership.getMembersList(), incomplete::contains)
+        || Quorums.isMajority(membership.getOldMembersList(), incomplete::contains)) {
+      waitReason =
+          "acknowledged writes may be missing because the disk is an old copy on "
+              + String.join(", ", new TreeSet<>(outdated))
+              + (emptied.isEmpty() ? "" : " and the log was lost on " + String.join(", ", emptied));
       return false;
     }
     return true;

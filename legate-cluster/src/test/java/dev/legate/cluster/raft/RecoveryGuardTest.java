@@ -2,6 +2,7 @@ package dev.legate.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.cluster.proto.Generations;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
 import java.util.List;
@@ -53,6 +54,31 @@ class RecoveryGuardTest {
 
     assertThat(compareLogs(createStatus("a", 1, 10), createStatus("b", 1, 10), newer)).isFalse();
     assertThat(guard.getWaitReason()).endsWith("with d");
+  }
+
+  @Test
+  void waitsOnlyIfMajorityOfDisksAreOldCopies() {
+    MemberStatus.Builder witness =
+        createStatus("c", 1, 10)
+            .setGenerations(Generations.newBuilder().putWitnessed("a", 5).putWitnessed("b", 5));
+
+    assertThat(compareLogs(createStatus("a", 1, 10), createStatus("b", 1, 10), witness)).isFalse();
+    assertThat(guard.getWaitReason()).endsWith("the disk is an old copy on a, b");
+
+    MemberStatus.Builder current =
+        createStatus("a", 1, 10).setGenerations(Generations.newBuilder().setOwn(5));
+    assertThat(compareLogs(current, createStatus("b", 1, 10), witness)).isTrue();
+  }
+
+  @Test
+  void formerMemberExposesOldDisksThatStillNameIt() {
+    MemberStatus.Builder formerMember =
+        MemberStatus.newBuilder()
+            .setNode("c")
+            .setGenerations(Generations.newBuilder().putWitnessed("a", 5).putWitnessed("b", 5));
+
+    assertThat(compareLogs(createStatus("a", 1, 10), createStatus("b", 1, 10), formerMember))
+        .isFalse();
   }
 
   @Test
