@@ -6,6 +6,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -65,6 +66,17 @@ public final class RefView {
   public List<RefHistoryEntry> listHistory(String name, long firstVersion, int limit) {
     return tables.listRange(
         HISTORY, Key.of(name).add(firstVersion), Key.of(name), ScanOrder.ASCENDING, limit);
+  }
+
+  /** Returns the updates of {@code name} since {@code timeMillis}, newest first. */
+  public List<RefHistoryEntry> listHistorySince(String name, long timeMillis) {
+    List<RefHistoryEntry> entries = new ArrayList<>();
+    tables.scan(
+        HISTORY,
+        Key.of(name),
+        ScanOrder.DESCENDING,
+        entry -> entry.getTimeMillis() >= timeMillis && entries.add(entry));
+    return entries;
   }
 
   /** Returns an existing ref that is a directory of {@code name}, or lies in that directory. */

@@ -7,6 +7,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.Federation;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,6 +41,9 @@ public final class PushService {
 
   /** Git reads the response only after it has sent its whole pack, even a refused one. */
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Bounds the time from a push's commit to the arrival of the client's automatic repeat. */
+  private static final Duration REPEAT_WINDOW = Duration.ofMinutes(5);
 
   /** Sends the push ahead of any backlog, and answers once the primary has it. */
   private static final String URGENT_OPTION = "urgent";
@@ -97,7 +102,7 @@ public final class PushService {
     try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login())) {
       readOptimistically(
           access.projectId(),
-          request,
+          !request.mayUploadReview() && !origin.mayBeRepeat(),
           input,
           project ->
               new Receiver(access, origin, request, project, report)
@@ -118,8 +123,9 @@ public final class PushService {
    * state machine checks the refs anyway, so a lagging node can at worst find an object missing.
    */
   private void readOptimistically(
-      long projectId, PushRequest request, InputStream pack, Attempt attempt) throws IOException {
-    if (pack instanceof ByteArrayInputStream && !request.mayUploadReview()) {
+      long projectId, boolean allowsStaleRead, InputStream pack, Attempt attempt)
+      throws IOException {
+    if (allowsStaleRead && pack instanceof ByteArrayInputStream) {
       pack.mark(0);
       try (ProjectHandle project = cluster.readStale(projectId)) {
         attempt.run(project);
@@ -211,6 +217,9 @@ public final class PushService {
         for (RefCommand command : request.commands()) {
           try {
             RefUpdate.Builder update = UpdateChecker.check(walk, command);
+            if (origin.mayBeRepeat()) {
+              requireNotApplied(update);
+            }
             if (!command.isDeletion()) {
               uploads
                   .prepareUpload(
@@ -229,6 +238,21 @@ public final class PushService {
         }
       }
       return updates;
+    }
+
+    /** The old ID alone would admit a repeat if somebody has reverted the first attempt. */
+    private void requireNotApplied(RefUpdate.Builder update) {
+      long sinceMillis = Instant.now().minus(REPEAT_WINDOW).toEpochMilli();
+      for (RefHistoryEntry entry :
+          project.view().refs().listHistorySince(update.getName(), sinceMillis)) {
+        if (entry.getUser().equals(access.principal().login())
+            && entry.getOldId().equals(update.getOldId())
+            && entry.getNewId().equals(update.getNewId())) {
+          throw new RefusedException(
+              Refusal.Code.CONFLICT,
+              "you made the same update at " + Instant.ofEpochMilli(entry.getTimeMillis()));
+        }
+      }
     }
 
     @Override

@@ -56,15 +56,14 @@ class NodeLifecycleTest {
   }
 
   @Test
-  void neverRefusesAPushThatGitRepeatedAfterItTookEffect(@TempDir Path directory)
-      throws IOException {
+  void neverRefusesOrReappliesAPushThatGitRepeated(@TempDir Path directory) throws IOException {
     TestProject project = cluster.createProject(user);
     StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
 
     for (TestNode node : cluster.nodes()) {
       String commitId = git.commitFile("node.txt", node.name(), "Name a node");
       String url = node.remoteUrl(user, project);
-      try (var proxy = new ResponseDroppingProxy(node.url())) {
+      try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
         var repeated =
             git.tryRun(
                 "push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main");
@@ -76,6 +75,18 @@ class NodeLifecycleTest {
       assertThat(git.tryRun("push", url, ":main").stderr())
           .contains("remote rejected")
           .doesNotContain("outcome unknown");
+
+      try (var proxy =
+          new ResponseDroppingProxy(node.url(), () -> git.run("push", url, ":topic"))) {
+        var repeated =
+            git.tryRun(
+                "push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main:topic");
+
+        assertThat(repeated.stderr()).contains("outcome unknown", "you made the same update");
+      }
+      assertThat(git.listRemoteRefs(url))
+          .as("the repeat does not undo a later deletion")
+          .doesNotContainKey("refs/heads/topic");
     }
   }
 

@@ -13,12 +13,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ResponseDroppingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final AtomicInteger pushCount = new AtomicInteger();
+  private final Runnable beforeClose;
 
   private interface Relay {
     void run() throws IOException;
   }
 
-  ResponseDroppingProxy(URI target) throws IOException {
+  /**
+   * {@code beforeClose} runs after the first push has ended and before its client learns anything.
+   */
+  ResponseDroppingProxy(URI target, Runnable beforeClose) throws IOException {
+    this.beforeClose = beforeClose;
     startRelay(() -> {
       while (true) {
         Socket client = listener.accept();
@@ -58,13 +63,13 @@ final class ResponseDroppingProxy implements AutoCloseable {
     try (client) {
       byte[] buffer = new byte[8192];
       StringBuilder discarded = new StringBuilder();
-      for (int length;
-          discarded.indexOf("unpack ok") < 0
-              && (length = server.getInputStream().read(buffer)) > 0; ) {
-        if (pushCount.get() == 1) {
-          discarded.append(new String(buffer, 0, length, ISO_8859_1));
-        } else {
+      for (int length; (length = server.getInputStream().read(buffer)) > 0; ) {
+        if (pushCount.get() != 1) {
           client.getOutputStream().write(buffer, 0, length);
+        } else if (discarded.append(new String(buffer, 0, length, ISO_8859_1)).indexOf("unpack ok")
+            >= 0) {
+          beforeClose.run();
+          return;
         }
       }
     }
