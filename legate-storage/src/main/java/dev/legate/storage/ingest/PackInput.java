@@ -2,6 +2,7 @@ package dev.legate.storage.ingest;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.cpu.CpuScheduler;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Spool;
 import dev.legate.storage.pack.EntryHeader;
@@ -98,7 +99,9 @@ final class PackInput implements EntryHeader.ByteInput {
       if (limit == buffer.length && limit < MAX_BUFFER_BYTES) {
         buffer = new byte[4 * limit];
       }
+      CpuScheduler.checkpointBeforeWait();
       int count = input.read(buffer);
+      CpuScheduler.checkpoint();
       if (count < 0) {
         throw new CorruptDataException("truncated after %d bytes", spool.size());
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.storage.cpu.CpuScheduler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,6 +79,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
 
   @Override
   public void readFully(long position, byte[] target, int offset, int length) throws IOException {
+    CpuScheduler.checkpoint();
     if (channel == null) {
       System.arraycopy(buffer, (int) position, target, offset, length);
     } else {
@@ -131,6 +133,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
 
   @CanIgnoreReturnValue
   private FileChannel spill() throws IOException {
+    CpuScheduler.checkpoint();
     FileChannel file = channel;
     if (file == null) {
       disk.requireReserve();

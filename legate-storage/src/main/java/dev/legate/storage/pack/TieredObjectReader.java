@@ -3,6 +3,7 @@ package dev.legate.storage.pack;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import com.google.common.io.Closer;
+import dev.legate.storage.cpu.CpuScheduler;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.VerifyingInputStream;
 import java.io.BufferedInputStream;
@@ -188,6 +189,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   }
 
   private StoredEntry locate(AnyObjectId id, int typeHint) throws IOException {
+    CpuScheduler.checkpoint();
     StoredEntry entry = locator.find(id);
     if (entry == null) {
       throw new MissingObjectException(

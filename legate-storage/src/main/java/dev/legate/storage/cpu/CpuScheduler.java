@@ -1,0 +1,265 @@
+package dev.legate.storage.cpu;
+
+import static com.google.common.util.concurrent.Uninterruptibles.tryLockUninterruptibly;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps long computations, and users with many requests, from delaying everyone else.
+ *
+ * <p>A request runs in the foreground, unhindered, unless its user has many in progress or it
+ * computes for long. All other work is paced: it is charged to its owner's token bucket, and sleeps
+ * while that is empty. The buckets get equal shares of the {@link CpuAllowance}.
+ *
+ * <p>Scheduling is cooperative, because virtual threads are never preempted. A task holds no
+ * permit, so one that blocks on a client or a disk delays nobody.
+ */
+public final class CpuScheduler {
+  public static final double DEFAULT_TARGET_UTILIZATION = 0.6;
+
+  /** The nominal CPU time of a request, including its share of replication. */
+  private static final long REQUEST_COST_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final long FOREGROUND_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long BUCKET_CAPACITY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Virtual threads have no CPU clock. Longer times between two checkpoints are mostly waits. */
+  private static final long MAX_CHECKPOINT_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final ThreadLocal<@Nullable Task> currentTask = new ThreadLocal<>();
+  private static final CpuScheduler SHARED = createForProcess();
+
+  /**
+   * @param foregroundRequests tasks of one owner beyond which further requests are paced
+   * @param maxRequests tasks of one owner beyond which further requests are refused
+   * @param queueTimeout how long a request waits for its owner's earlier ones
+   */
+  record Limits(int foregroundRequests, int maxRequests, Duration queueTimeout) {}
+
+  private final CpuAllowance allowance;
+  private final Limits limits;
+
+  /** Has an entry only for an owner with a task. */
+  private final Map<String, Bucket> bucketsByOwner = new HashMap<>();
+
+  private final AtomicInteger waitingOwnerCount = new AtomicInteger();
+  private final LongAdder delayNanos = new LongAdder();
+
+  CpuScheduler(CpuAllowance allowance, Limits limits) {
+    this.allowance = allowance;
+    this.limits = limits;
+  }
+
+  /** Returns the scheduler of this process, whose CPU time it measures. */
+  public static CpuScheduler shared() {
+    return SHARED;
+  }
+
+  /**
+   * Sets the limits of paced work.
+   *
+   * @param maxProcessorCount processors that paced work may use even on an idle node
+   * @param targetUtilization fraction of all processors up to which paced work may load a node that
+   *     has other users
+   */
+  public void configure(int maxProcessorCount, double targetUtilization) {
+    allowance.configure(maxProcessorCount, targetUtilization);
+  }
+
+  /**
+   * Starts a request of the user {@code login} on this thread, after a wait if that user has many.
+   *
+   * @throws RefusedException if too many of the user's requests wait, or this one waits too long
+   */
+  public Task startRequest(String login) {
+    Task task = new Task(login, FOREGROUND_NANOS);
+    try {
+      long nowNanos = System.nanoTime();
+      if (task.earlierTaskCount < limits.foregroundRequests()) {
+        allowance.recordForeground(login, REQUEST_COST_NANOS, nowNanos);
+      } else if (task.earlierTaskCount >= limits.maxRequests()) {
+        throw createRefusal(
+            "%s has %d requests in progress, which is the limit"
+                .formatted(login, limits.maxRequests()));
+      } else if (allowance.isContended(login, nowNanos)) {
+        task.bucket.chargeRequest();
+      }
+      return task;
+    } catch (RefusedException e) {
+      task.close();
+      throw e;
+    }
+  }
+
+  /** Starts background work on this thread. {@code owner} must differ from every login. */
+  public Task startTask(String owner) {
+    return new Task(owner, 0);
+  }
+
+  /**
+   * Accounts for the time since this thread's last checkpoint, and may sleep. A computation should
+   * call it at least once a millisecond. It does nothing on a thread without a task.
+   */
+  public static void checkpoint() {
+    Task task = currentTask.get();
+    if (task != null) {
+      task.checkpoint();
+    }
+  }
+
+  /** Like {@link #checkpoint}, before a wait: the time until the next one is not charged. */
+  public static void checkpointBeforeWait() {
+    Task task = currentTask.get();
+    if (task != null) {
+      task.checkpoint();
+      task.isComputing = false;
+    }
+  }
+
+  /** Returns the time for which owners have been waiting, summed over the owners. */
+  public Duration getTotalDelay() {
+    return Duration.ofNanos(delayNanos.sum());
+  }
+
+  private static RefusedException createRefusal(String reason) {
+    return new RefusedException(Code.OVERLOADED, reason + "; try again shortly");
+  }
+
+  private static CpuScheduler createForProcess() {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return new CpuScheduler(
+        new CpuAllowance(processorCount, system::getProcessCpuTime, System.nanoTime()),
+        new Limits(Math.max(4, 2 * processorCount), 1024, Duration.ofSeconds(30)));
+  }
+
+  /** One piece of work, confined to the thread that started it. */
+  public final class Task implements AutoCloseable {
+    private final @Nullable Task enclosingTask = currentTask.get();
+    private final Bucket bucket;
+    private final int earlierTaskCount;
+    private boolean isComputing;
+    private long checkpointNanos;
+    private long unchargedNanos;
+
+    private Task(String owner, long freeNanos) {
+      synchronized (bucketsByOwner) {
+        bucket = bucketsByOwner.computeIfAbsent(owner, Bucket::new);
+        earlierTaskCount = bucket.taskCount++;
+      }
+      unchargedNanos = -freeNanos;
+      currentTask.set(this);
+    }
+
+    /** Charges CPU time that other threads spend for this task, and may sleep. */
+    public void charge(Duration cpuTime) {
+      bucket.charge(cpuTime.toNanos());
+      isComputing = false;
+    }
+
+    @Override
+    public void close() {
+      currentTask.set(enclosingTask);
+      synchronized (bucketsByOwner) {
+        if (--bucket.taskCount == 0) {
+          bucketsByOwner.remove(bucket.owner);
+        }
+      }
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields leaves its carrier.
+    private void checkpoint() {
+      long nowNanos = System.nanoTime();
+      if (isComputing) {
+        unchargedNanos += Math.min(nowNanos - checkpointNanos, MAX_CHECKPOINT_INTERVAL_NANOS);
+      }
+      if (unchargedNanos >= TIME_SLICE_NANOS) {
+        bucket.charge(unchargedNanos);
+        unchargedNanos = 0;
+        if (Thread.currentThread().isVirtual()) {
+          Thread.yield();
+        }
+        nowNanos = System.nanoTime();
+      }
+      isComputing = true;
+      checkpointNanos = nowNanos;
+    }
+  }
+
+  /** The CPU time that one owner may spend at once. */
+  private final class Bucket {
+    private final String owner;
+
+    /** Only its holder sleeps, so a change of the allowance affects all waiting tasks at once. */
+    private final Lock queue = new ReentrantLock(/* fair= */ true);
+
+    private int taskCount;
+    private long balanceNanos = BUCKET_CAPACITY_NANOS;
+    private long refillNanos = System.nanoTime();
+
+    Bucket(String owner) {
+      this.owner = owner;
+    }
+
+    void charge(long costNanos) {
+      queue.lock();
+      try {
+        withdraw(costNanos);
+      } finally {
+        queue.unlock();
+      }
+    }
+
+    void chargeRequest() {
+      if (!tryLockUninterruptibly(queue, limits.queueTimeout())) {
+        throw createRefusal(
+            "the server is busy, and earlier requests of %s are still waiting after %d s"
+                .formatted(owner, limits.queueTimeout().toSeconds()));
+      }
+      try {
+        withdraw(REQUEST_COST_NANOS);
+      } finally {
+        queue.unlock();
+      }
+    }
+
+    private void withdraw(long costNanos) {
+      waitingOwnerCount.incrementAndGet();
+      double processors = refill();
+      balanceNanos -= costNanos;
+      long startNanos = refillNanos;
+      while (balanceNanos < 0 && !Thread.currentThread().isInterrupted()) {
+        LockSupport.parkNanos(
+            Math.min((long) (-balanceNanos / processors), CpuAllowance.SAMPLE_INTERVAL_NANOS));
+        processors = refill();
+      }
+      delayNanos.add(refillNanos - startNanos);
+      allowance.recordCharge(costNanos);
+      waitingOwnerCount.decrementAndGet();
+    }
+
+    /** Returns the owner's present share, in processors. */
+    private double refill() {
+      long nowNanos = System.nanoTime();
+      double processors = allowance.computeProcessors(owner, nowNanos) / waitingOwnerCount.get();
+      balanceNanos =
+          Math.min(
+              BUCKET_CAPACITY_NANOS, balanceNanos + (long) ((nowNanos - refillNanos) * processors));
+      refillNanos = nowNanos;
+      return processors;
+    }
+  }
+}
