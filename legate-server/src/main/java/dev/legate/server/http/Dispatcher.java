@@ -31,27 +31,21 @@ final class Dispatcher {
   private final HttpConfig config;
   private final AccessControl accessControl;
   private final NodeProxy proxy;
-  private final ProxyReceiver receiver;
   private final MeterRegistry meters;
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
 
   Dispatcher(
-      HttpConfig config,
-      AccessControl accessControl,
-      NodeProxy proxy,
-      ProxyReceiver receiver,
-      MeterRegistry meters) {
+      HttpConfig config, AccessControl accessControl, NodeProxy proxy, MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
     this.proxy = proxy;
-    this.receiver = receiver;
     this.meters = meters;
   }
 
   void dispatch(Route route, Context http) throws IOException {
     long startNanos = System.nanoTime();
     RequestOrigin origin =
-        receiver.findOrigin(http.req()).orElseGet(() -> RequestOrigin.of(http.req(), config));
+        ProxyReceiver.findOrigin(http.req()).orElseGet(() -> RequestOrigin.of(http.req(), config));
     RequestContext request = new RequestContext(http, origin);
     http.header("X-Request-Id", origin.traceId()).header("X-Content-Type-Options", "nosniff");
     MDC.put("request", origin.traceId());
@@ -69,7 +63,7 @@ final class Dispatcher {
     accessControl.authorize(route, request);
     if (route.rule().kind() == AccessRule.Kind.PROJECT
         && !origin.proxied()
-        && proxy.forwardUnlessLocal(request, route.isWrite())) {
+        && proxy.forwardUnlessLocal(request, route)) {
       return;
     }
     // This may read the body, so it runs only on the node that handles the request.

@@ -68,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
                 .createSslContext();
     Dispatcher dispatcher =
         new Dispatcher(
-            config, accessControl, new NodeProxy(cluster, config.idleTimeout()), receiver, meters);
+            config, accessControl, new NodeProxy(cluster, config.idleTimeout(), meters), meters);
     javalin =
         Javalin.create(javalinConfig -> {
           configureServer(javalinConfig);
@@ -79,8 +79,7 @@ public final class HttpServer implements AutoCloseable {
 
   public void start() {
     javalin.start();
-    receiver.startAccepting(
-        ((ServerConnector) javalin.jettyServer().server().getConnectors()[1]).getLocalPort());
+    receiver.startAccepting(javalin.jettyServer().server().getConnectors()[0]);
   }
 
   /** Keeps serving, but ends each connection after its response, so that clients move elsewhere. */
@@ -116,7 +115,6 @@ public final class HttpServer implements AutoCloseable {
       http.setHeaderCacheSize(0);
     });
     javalinConfig.jetty.addConnector(this::createPublicConnector);
-    javalinConfig.jetty.addConnector(this::createLoopbackConnector);
   }
 
   private void registerRoutes(JavalinConfig javalinConfig, Routes routes, Dispatcher dispatcher) {
@@ -189,14 +187,6 @@ public final class HttpServer implements AutoCloseable {
             new HttpConnectionFactory(https)),
         config.host(),
         config.port());
-  }
-
-  /** Receives the requests that other nodes have passed to this one. */
-  private ServerConnector createLoopbackConnector(Server server, HttpConfiguration http) {
-    return bind(
-        new ServerConnector(server, ACCEPTOR_COUNT, 1, new HttpConnectionFactory(http)),
-        ProxyReceiver.LOOPBACK_HOST,
-        0);
   }
 
   private ServerConnector bind(ServerConnector connector, String host, int port) {

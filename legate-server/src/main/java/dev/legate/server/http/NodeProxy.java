@@ -1,9 +1,6 @@
 package dev.legate.server.http;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -11,17 +8,17 @@ import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.server.proto.ProxyHeader;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Passes a request for a project to a node that holds it. The request travels over the mutually
@@ -30,7 +27,7 @@ import java.util.Set;
 final class NodeProxy {
   static final RpcMethod<ProxyRequestPart, ProxyResponsePart> METHOD =
       RpcMethod.streaming(
-          "legate.Http/Proxy",
+          "legate.Http/Exchange",
           ProxyRequestPart.getDefaultInstance(),
           ProxyResponsePart.getDefaultInstance());
   static final int CHUNK_BYTES = 64 << 10;
@@ -40,7 +37,6 @@ final class NodeProxy {
       ImmutableSortedSet.orderedBy(String.CASE_INSENSITIVE_ORDER)
           .add(
               "Connection",
-              "Content-Length",
               "Date",
               "Expect",
               "Host",
@@ -51,101 +47,79 @@ final class NodeProxy {
               "Upgrade")
           .build();
 
-  /** Silence after which the next holder is tried. Nothing has been executed by then. */
-  private static final Duration INVITATION_TIMEOUT = Duration.ofSeconds(1);
+  /** Tells a load balancer the project's nodes, the leader of its shard first. */
+  private static final String NODES_HEADER = "X-Legate-Nodes";
 
   private final SiteCluster cluster;
   private final Duration idleTimeout;
+  private final Counter proxiedRequests;
+  private final Map<String, ProxyStreamPool> pools = new ConcurrentHashMap<>();
 
-  NodeProxy(SiteCluster cluster, Duration idleTimeout) {
+  NodeProxy(SiteCluster cluster, Duration idleTimeout, MeterRegistry meters) {
     this.cluster = cluster;
     this.idleTimeout = idleTimeout;
+    proxiedRequests = meters.counter("legate.http.proxied");
+  }
+
+  static String formatTarget(HttpServletRequest http) {
+    String query = http.getQueryString();
+    return query == null ? http.getRequestURI() : http.getRequestURI() + "?" + query;
   }
 
   /**
    * Has another node serve {@code request} and returns true, unless this node holds the project.
    */
-  boolean forwardUnlessLocal(RequestContext request, boolean isWrite) throws IOException {
-    return ProjectHolders.forwardUnlessLocal(
-        cluster, request.access(), node -> tryForward(node, request, isWrite));
+  boolean forwardUnlessLocal(RequestContext request, Route route) throws IOException {
+    long projectId = request.access().projectId();
+    boolean isLocal = cluster.isLocal(projectId);
+    boolean isGit = route.client() == Route.Client.GIT;
+    boolean isPush = isGit && formatTarget(request.http().req()).endsWith("git-receive-pack");
+    if (isPush || (isGit && !isLocal)) {
+      List<String> nodes = cluster.locate(projectId).nodes();
+      if (nodes.indexOf(cluster.nodeName()) != 0) {
+        request.http().header(NODES_HEADER, String.join(" ", nodes));
+      }
+    }
+    if (isLocal) {
+      return false;
+    }
+    proxiedRequests.increment();
+    ProxyExchange exchange = new ProxyExchange(request, idleTimeout);
+    // Only fetches avoid the leader: it saves a write one hop, and has the caches of pages warm.
+    if (ProjectHolders.forwardUnlessLocal(
+        cluster,
+        request.access(),
+        node -> isGit && !isPush ? getPool(node).getActiveCount() : 0,
+        node -> tryForward(node, exchange, route))) {
+      return true;
+    }
+    if (exchange.hasReadBody() && !tryForward(cluster.nodeName(), exchange, route)) {
+      throw ProjectHolders.createOutageRefusal(request.access());
+    }
+    return exchange.hasReadBody();
   }
 
-  /** Returns false, with the request unread and unexecuted, if {@code node} does not take it. */
-  private boolean tryForward(String node, RequestContext request, boolean isWrite)
-      throws IOException {
-    try (RpcStream<ProxyRequestPart, ProxyResponsePart> stream =
-        cluster.getChannel(node, "http").openStream(METHOD)) {
-      try {
-        stream.send(createHead(request), INVITATION_TIMEOUT);
-        if (stream.receive(INVITATION_TIMEOUT) == null) {
-          return false;
-        }
-      } catch (RpcException e) {
-        return false;
-      }
-      sendBody(request.http().req().getInputStream(), stream);
-      copyResponse(stream, request.http().res());
-      return true;
+  /** Returns false, with the request unexecuted, if {@code node} does not take it. */
+  private boolean tryForward(String node, ProxyExchange exchange, Route route) throws IOException {
+    ProxyStreamPool pool = getPool(node);
+    Optional<RpcStream<ProxyRequestPart, ProxyResponsePart>> stream = pool.tryAcquireStream();
+    if (stream.isEmpty()) {
+      return false;
+    }
+    try {
+      return exchange.trySend(stream.get());
     } catch (RpcException e) {
       String message = "node %s failed while it served the request".formatted(node);
-      throw isWrite
+      throw route.isWrite()
           ? new OutcomeUnknownException("outcome unknown: " + message, e)
           : new RefusedException(Code.UNAVAILABLE, message);
+    } finally {
+      pool.releaseStream(stream.get(), exchange.isStreamReusable());
     }
   }
 
-  private static ProxyRequestPart createHead(RequestContext request) {
-    HttpServletRequest http = request.http().req();
-    ProxyRequestPart.Builder head =
-        ProxyRequestPart.newBuilder()
-            .setProjectId(request.access().projectId())
-            .setMethod(http.getMethod())
-            .setTarget(
-                http.getRequestURI()
-                    + (http.getQueryString() == null ? "" : "?" + http.getQueryString()))
-            .setHasBody(
-                http.getContentLengthLong() > 0 || http.getHeader("Transfer-Encoding") != null)
-            .setTraceId(request.traceId())
-            .setClientAddress(request.clientAddress())
-            .setStartsConnection(request.startsConnection())
-            .setBaseUrl(request.baseUrl());
-    for (String name : Collections.list(http.getHeaderNames())) {
-      if (!CONNECTION_HEADERS.contains(name)) {
-        for (String value : Collections.list(http.getHeaders(name))) {
-          head.addHeaders(ProxyHeader.newBuilder().setName(name).setValue(value));
-        }
-      }
-    }
-    return head.build();
-  }
-
-  private void sendBody(InputStream body, RpcStream<ProxyRequestPart, ProxyResponsePart> stream)
-      throws IOException {
-    stream.send(ProxyRequestPart.getDefaultInstance(), idleTimeout);
-    byte[] buffer = new byte[CHUNK_BYTES];
-    for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
-      stream.send(
-          ProxyRequestPart.newBuilder().setContent(ByteString.copyFrom(buffer, 0, count)).build(),
-          idleTimeout);
-    }
-    stream.finishSending();
-  }
-
-  private void copyResponse(
-      RpcStream<ProxyRequestPart, ProxyResponsePart> stream, HttpServletResponse response)
-      throws IOException {
-    ProxyResponsePart head = requireNonNull(stream.receive(idleTimeout), "response head");
-    response.setStatus(head.getStatus());
-    Set<String> seenNames = new HashSet<>();
-    for (ProxyHeader header : head.getHeadersList()) {
-      if (seenNames.add(header.getName())) {
-        response.setHeader(header.getName(), header.getValue());
-      } else {
-        response.addHeader(header.getName(), header.getValue());
-      }
-    }
-    for (ProxyResponsePart part = head; part != null; part = stream.receive(idleTimeout)) {
-      part.getContent().writeTo(response.getOutputStream());
-    }
+  private ProxyStreamPool getPool(String node) {
+    return pools.computeIfAbsent(
+        node, _ -> new ProxyStreamPool(() -> cluster.getChannel(node, "http")));
   }
 }

@@ -8,6 +8,11 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Finds a node that can serve a request for a project, whatever the request's protocol. */
 public final class ProjectHolders {
@@ -17,28 +22,41 @@ public final class ProjectHolders {
   /** Passes one request to another node. */
   @FunctionalInterface
   public interface Forwarder {
-    /** Returns false, with the request unread and unexecuted, if {@code node} does not take it. */
+    /** Returns false, with the request unexecuted, if {@code node} does not take it. */
     boolean tryForward(String node) throws IOException;
   }
 
   private ProjectHolders() {}
 
-  /** Has another node serve the request and returns true, unless this node holds the project. */
+  /**
+   * Has another node serve the request and returns true, unless this node holds the project.
+   *
+   * @param load orders the holders; among equals the leader comes first
+   */
   public static boolean forwardUnlessLocal(
-      SiteCluster cluster, ProjectAccess access, Forwarder forwarder) throws IOException {
+      SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
+      throws IOException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
     while (!cluster.isLocal(access.projectId())) {
-      for (String node : cluster.locate(access.projectId()).nodes()) {
-        if (!node.equals(cluster.nodeName()) && forwarder.tryForward(node)) {
+      List<String> candidates = new ArrayList<>(cluster.locate(access.projectId()).nodes());
+      candidates.remove(cluster.nodeName());
+      while (!candidates.isEmpty()) {
+        String node = Collections.min(candidates, Comparator.comparingInt(load));
+        candidates.remove(node);
+        if (forwarder.tryForward(node)) {
           return true;
         }
       }
       if (deadline.isExpired()) {
-        throw new RefusedException(
-            Code.UNAVAILABLE, "no node that holds %s is available".formatted(access.fullName()));
+        throw createOutageRefusal(access);
       }
       Uninterruptibles.sleepUninterruptibly(SEARCH_INTERVAL);
     }
     return false;
+  }
+
+  static RefusedException createOutageRefusal(ProjectAccess access) {
+    return new RefusedException(
+        Code.UNAVAILABLE, "no node that holds %s is available".formatted(access.fullName()));
   }
 }

@@ -1,163 +1,119 @@
 package dev.legate.server.http;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import com.google.common.escape.Escaper;
-import com.google.common.net.PercentEscaper;
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcStream;
-import dev.legate.server.proto.ProxyHeader;
+import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
 import jakarta.servlet.http.HttpServletRequest;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.Iterator;
-import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.http.MetaData;
+import org.eclipse.jetty.server.ConnectionMetaData;
+import org.eclipse.jetty.server.Connector;
+import org.eclipse.jetty.server.HttpChannel;
+import org.eclipse.jetty.util.component.Graceful;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the requests of other nodes' {@link NodeProxy} by replaying them on a loopback port. */
+/** Serves the requests of other nodes' {@link NodeProxy}, running Jetty on the call's thread. */
 final class ProxyReceiver {
-  static final String LOOPBACK_HOST = "127.0.0.1";
-
-  /** Carries an unguessable key into {@link #origins}, so that no client can claim an origin. */
-  private static final String ORIGIN_HEADER = "X-Legate-Origin";
-
-  /** Browsers send characters such as "|" unescaped, which {@link URI} rejects. */
-  private static final Escaper TARGET_ESCAPER =
-      new PercentEscaper("-._~!$&'()*+,;=:@/?%", /* plusForSpace= */ false);
+  private static final String ORIGIN_ATTRIBUTE = RequestOrigin.class.getName();
 
   private final SiteCluster cluster;
   private final Duration idleTimeout;
-  private final Map<String, RequestOrigin> origins = new ConcurrentHashMap<>();
-  private final Supplier<HttpClient> client = Suppliers.memoize(ProxyReceiver::createClient);
-  private volatile int loopbackPort;
+  private final AtomicInteger activeCount = new AtomicInteger();
+  private final Graceful.Shutdown shutdown =
+      new Graceful.Shutdown(ProxyReceiver.class) {
+        @Override
+        public boolean isShutdownDone() {
+          return activeCount.get() == 0;
+        }
+      };
+  private volatile @Nullable ConnectionMetaData connection;
 
   ProxyReceiver(SiteCluster cluster, Duration idleTimeout) {
     this.cluster = cluster;
     this.idleTimeout = idleTimeout;
   }
 
-  void startAccepting(int loopbackPort) {
-    this.loopbackPort = loopbackPort;
+  /** Returns the origin of a request that another node has passed to this one. */
+  static Optional<RequestOrigin> findOrigin(HttpServletRequest request) {
+    return Optional.ofNullable((RequestOrigin) request.getAttribute(ORIGIN_ATTRIBUTE));
+  }
+
+  void startAccepting(Connector connector) {
+    // A stopping server waits for its graceful beans.
+    connector.getServer().addBean(shutdown);
+    connection = new ProxyConnection(connector);
   }
 
   void stopAccepting() {
-    loopbackPort = 0;
+    connection = null;
   }
 
-  /** Returns the origin of a request that this receiver is replaying. */
-  Optional<RequestOrigin> findOrigin(HttpServletRequest request) {
-    return Optional.ofNullable(request.getHeader(ORIGIN_HEADER)).map(origins::get);
-  }
-
-  void receive(RpcStream<ProxyResponsePart, ProxyRequestPart> stream)
-      throws IOException, InterruptedException {
-    ProxyRequestPart head = stream.receive(idleTimeout);
-    int port = loopbackPort;
-    if (head == null || port == 0 || !cluster.isLocal(head.getProjectId())) {
-      return;
-    }
-    // The confirmation proves that the sender has not given up and passed the request elsewhere.
-    stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
-    if (stream.receive(idleTimeout) == null) {
-      return;
-    }
-    String originKey = UUID.randomUUID().toString();
-    origins.put(
-        originKey,
-        new RequestOrigin(
-            head.getTraceId(),
-            head.getClientAddress(),
-            head.getBaseUrl(),
-            head.getStartsConnection(),
-            /* proxied= */ true));
-    try {
-      URI uri =
-          URI.create(
-              "http://%s:%d%s"
-                  .formatted(LOOPBACK_HOST, port, TARGET_ESCAPER.escape(head.getTarget())));
-      HttpRequest.Builder request =
-          HttpRequest.newBuilder(uri)
-              .method(
-                  head.getMethod(),
-                  head.getHasBody()
-                      ? BodyPublishers.ofInputStream(() -> openBody(stream))
-                      : BodyPublishers.noBody());
-      head.getHeadersList().forEach(header -> request.header(header.getName(), header.getValue()));
-      sendResponse(
-          client
-              .get()
-              .send(
-                  request.setHeader(ORIGIN_HEADER, originKey).build(),
-                  BodyHandlers.ofInputStream()),
-          stream);
-    } finally {
-      origins.remove(originKey);
-    }
-  }
-
-  private InputStream openBody(RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
-    Iterator<InputStream> chunks =
-        new AbstractIterator<>() {
-          @Override
-          protected @Nullable InputStream computeNext() {
-            ProxyRequestPart part = stream.receive(idleTimeout);
-            return part == null ? endOfData() : part.getContent().newInput();
-          }
-        };
-    return new SequenceInputStream(Iterators.asEnumeration(chunks));
-  }
-
-  private void sendResponse(
-      HttpResponse<InputStream> response, RpcStream<ProxyResponsePart, ProxyRequestPart> stream)
-      throws IOException {
-    try (InputStream body = response.body()) {
-      ProxyResponsePart.Builder head =
-          ProxyResponsePart.newBuilder().setStatus(response.statusCode());
-      response
-          .headers()
-          .map()
-          .forEach((name, values) -> {
-            // A handler that closes its connection means the client's.
-            if (!NodeProxy.CONNECTION_HEADERS.contains(name)
-                || name.equalsIgnoreCase("Connection")) {
-              values.forEach(
-                  value -> head.addHeaders(ProxyHeader.newBuilder().setName(name).setValue(value)));
-            }
-          });
-      stream.send(head.build(), idleTimeout);
-      byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
-      for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
-        stream.send(
-            ProxyResponsePart.newBuilder()
-                .setContent(ByteString.copyFrom(buffer, 0, count))
-                .build(),
-            idleTimeout);
+  /** Serves requests until one is declined or fails. */
+  void receive(RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
+    Duration timeout = ProxyStreamPool.MAX_IDLE_TIME.plus(idleTimeout);
+    for (ProxyRequestPart part = stream.receive(timeout);
+        part != null;
+        part = stream.receive(timeout)) {
+      if (part.getPing() && connection != null) {
+        stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
+      } else if (part.getPing() || !tryServe(part, stream)) {
+        return;
       }
     }
   }
 
-  private static HttpClient createClient() {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .proxy(HttpClient.Builder.NO_PROXY)
-        .executor(Executors.newVirtualThreadPerTaskExecutor())
-        .build();
+  private boolean tryServe(
+      ProxyRequestPart firstPart, RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
+    activeCount.incrementAndGet();
+    try {
+      ConnectionMetaData current = connection;
+      ProxyRequestHead head = firstPart.getHead();
+      if (current == null || !cluster.isLocal(head.getProjectId())) {
+        return false;
+      }
+      if (!firstPart.getLast()) {
+        stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
+      }
+      ProxyHttpStream httpStream =
+          new ProxyHttpStream(firstPart, stream, idleTimeout, () -> connection != null);
+      HttpChannel channel = new HttpChannel.DefaultFactory().newHttpChannel(current);
+      channel.setHttpStream(httpStream);
+      channel.initialize();
+      Runnable handler = channel.onRequest(toMetaData(head, current));
+      channel.getRequest().setAttribute(ORIGIN_ATTRIBUTE, toOrigin(head));
+      handler.run();
+      httpStream.finishExchange();
+      return true;
+    } finally {
+      activeCount.decrementAndGet();
+      shutdown.check();
+    }
+  }
+
+  private static MetaData.Request toMetaData(ProxyRequestHead head, ConnectionMetaData connection) {
+    HttpFields.Mutable headers = HttpFields.build();
+    head.getHeadersList().forEach(header -> headers.add(header.getName(), header.getValue()));
+    return new MetaData.Request(
+        head.getMethod(),
+        // Handlers take the site's URL from the origin.
+        HttpURI.build("http://localhost").pathQuery(head.getTarget()),
+        connection.getHttpVersion(),
+        headers,
+        head.getContentLength());
+  }
+
+  private static RequestOrigin toOrigin(ProxyRequestHead head) {
+    return new RequestOrigin(
+        head.getTraceId(),
+        head.getClientAddress(),
+        head.getBaseUrl(),
+        head.getStartsConnection(),
+        /* proxied= */ true);
   }
 }

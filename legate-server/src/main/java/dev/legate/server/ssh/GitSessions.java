@@ -69,7 +69,7 @@ final class GitSessions {
   void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
     ProjectAccess access = authorize(session);
     if (!ProjectHolders.forwardUnlessLocal(
-        cluster, access, node -> tryRelay(node, session, input, output))) {
+        cluster, access, _ -> 0, node -> tryRelay(node, session, input, output))) {
       serveLocally(access, session, input, output);
     }
   }

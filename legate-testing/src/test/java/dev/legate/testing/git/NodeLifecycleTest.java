@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class NodeLifecycleTest {
   private static final int HEAP_MEBIBYTES = 160;
+  private static final String NODES_HEADER = "X-Legate-Nodes";
 
   @AutoClose
   private final TestCluster cluster =
@@ -87,6 +88,41 @@ class NodeLifecycleTest {
       assertThat(git.listRemoteRefs(url))
           .as("the repeat does not undo a later deletion")
           .doesNotContainKey("refs/heads/topic");
+    }
+  }
+
+  @Test
+  void nodeWithoutTheProjectNamesItsHoldersToAuthorizedClientsOnly() {
+    String path =
+        "/" + cluster.createProject(user).fullName() + ".git/info/refs?service=git-upload-pack";
+    List<String> hints = new ArrayList<>();
+
+    for (TestNode node : cluster.nodes()) {
+      List<String> values =
+          node.api(user).send("GET", path, null).headers().allValues(NODES_HEADER);
+      assertThat(values).noneMatch(value -> value.contains(node.name()));
+      assertThat(node.anonymousApi().send("GET", path, null).headers().allValues(NODES_HEADER))
+          .isEmpty();
+      hints.addAll(values);
+    }
+
+    assertThat(hints).singleElement().asString().matches("(frankfurt-\\d ?){3}");
+  }
+
+  @Test
+  void everyNodeAnswersRequestsWhoseBodyTheHandlerDoesNotRead() {
+    TestProject project = cluster.createProject(user);
+    String path = "/" + project.fullName() + ".git/git-receive-pack";
+
+    for (TestNode node : cluster.nodes()) {
+      for (int length : new int[] {10, 200_000, 10}) {
+        assertThat(
+                node.api(user).send("GET", project.apiPath("/branches"), "x".repeat(length)).body())
+            .isEqualTo("[]");
+      }
+      assertThat(node.api(user).send("POST", path, null).status()).isEqualTo(415);
+      assertThat(node.api(user).send("HEAD", project.apiPath("/branches"), null).status())
+          .isEqualTo(200);
     }
   }
 

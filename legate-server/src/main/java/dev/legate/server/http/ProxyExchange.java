@@ -1,0 +1,145 @@
+package dev.legate.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.server.proto.ProxyHeader;
+import dev.legate.server.proto.ProxyRequestHead;
+import dev.legate.server.proto.ProxyRequestPart;
+import dev.legate.server.proto.ProxyResponsePart;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a client's request to another node, and that node's response to the client. */
+final class ProxyExchange {
+  private final RequestContext request;
+  private final Duration idleTimeout;
+  private @Nullable ProxyRequestPart firstPart;
+  private boolean streamReusable;
+
+  ProxyExchange(RequestContext request, Duration idleTimeout) {
+    this.request = request;
+    this.idleTimeout = idleTimeout;
+  }
+
+  /** Returns whether only this exchange still has the body, so that no local handler can run. */
+  boolean hasReadBody() {
+    return firstPart != null && !firstPart.getContent().isEmpty();
+  }
+
+  boolean isStreamReusable() {
+    return streamReusable;
+  }
+
+  /**
+   * Returns false if the request has had no effect, and can be sent to another node.
+   *
+   * @throws RpcException if the node failed after it may have begun to execute the request
+   */
+  boolean trySend(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
+    if (firstPart == null) {
+      firstPart = readFirstPart();
+    }
+    boolean sent = false;
+    ProxyResponsePart reply;
+    try {
+      stream.send(firstPart, idleTimeout);
+      sent = true;
+      reply = stream.receive(idleTimeout);
+    } catch (RpcException e) {
+      if (sent && !firstPart.getHead().getMethod().equals("GET")) {
+        throw e;
+      }
+      return false;
+    }
+    if (reply == null) {
+      return false;
+    }
+    if (!firstPart.getLast()) {
+      sendBody(stream);
+      reply = receivePart(stream);
+    }
+    copyResponse(reply, stream);
+    return true;
+  }
+
+  /** Returns the head, with the body if that is known to be small. */
+  private ProxyRequestPart readFirstPart() throws IOException {
+    HttpServletRequest http = request.http().req();
+    long length =
+        http.getHeader("Transfer-Encoding") == null ? Math.max(0, http.getContentLengthLong()) : -1;
+    ProxyRequestHead.Builder head =
+        ProxyRequestHead.newBuilder()
+            .setProjectId(request.access().projectId())
+            .setMethod(http.getMethod())
+            .setTarget(NodeProxy.formatTarget(http))
+            .setContentLength(length)
+            .setTraceId(request.traceId())
+            .setClientAddress(request.clientAddress())
+            .setBaseUrl(request.baseUrl())
+            .setStartsConnection(request.startsConnection());
+    for (String name : Collections.list(http.getHeaderNames())) {
+      if (!NodeProxy.CONNECTION_HEADERS.contains(name)) {
+        for (String value : Collections.list(http.getHeaders(name))) {
+          head.addHeaders(ProxyHeader.newBuilder().setName(name).setValue(value));
+        }
+      }
+    }
+    ProxyRequestPart.Builder part = ProxyRequestPart.newBuilder().setHead(head);
+    if (length >= 0 && length <= NodeProxy.CHUNK_BYTES) {
+      part.setLast(true)
+          .setContent(
+              UnsafeByteOperations.unsafeWrap(http.getInputStream().readNBytes((int) length)));
+    }
+    return part.build();
+  }
+
+  private void sendBody(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
+    InputStream body = request.http().req().getInputStream();
+    byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
+    for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
+      stream.send(
+          ProxyRequestPart.newBuilder().setContent(ByteString.copyFrom(buffer, 0, count)).build(),
+          idleTimeout);
+    }
+    stream.send(ProxyRequestPart.newBuilder().setLast(true).build(), idleTimeout);
+  }
+
+  private void copyResponse(
+      ProxyResponsePart head, RpcStream<ProxyRequestPart, ProxyResponsePart> stream)
+      throws IOException {
+    HttpServletResponse response = request.http().res();
+    response.setStatus(head.getStatus());
+    Set<String> seenNames = new HashSet<>();
+    for (ProxyHeader header : head.getHeadersList()) {
+      if (seenNames.add(header.getName())) {
+        response.setHeader(header.getName(), header.getValue());
+      } else {
+        response.addHeader(header.getName(), header.getValue());
+      }
+    }
+    ProxyResponsePart part = head;
+    while (!part.getLast()) {
+      part.getContent().writeTo(response.getOutputStream());
+      // The handler flushed, or filled its buffer.
+      response.flushBuffer();
+      part = receivePart(stream);
+    }
+    streamReusable = part.getReusable();
+    part.getContent().writeTo(response.getOutputStream());
+  }
+
+  private ProxyResponsePart receivePart(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) {
+    return requireNonNull(stream.receive(idleTimeout), "The response lacks its last part");
+  }
+}
