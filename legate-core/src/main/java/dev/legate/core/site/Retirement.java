@@ -1,5 +1,8 @@
 package dev.legate.core.site;
 
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -41,11 +44,14 @@ public final class Retirement {
     }
   }
 
-  /** Returns the last record of {@code site} that was either applied or rescued. */
-  public static long getReceivedSequence(ProjectView view, String site) {
-    return Math.max(
-        view.log().getAppliedSequence(site),
-        view.findSite(site).map(SiteState::getRescuedSequence).orElse(0L));
+  /** Returns the applied records, and those of retired sites that were rescued instead. */
+  public static VersionVector getReceived(ProjectView view) {
+    VersionVector received = view.log().getApplied();
+    for (SiteState member : view.state().getSitesList()) {
+      StreamHead rescued = StreamHead.newBuilder().setSequence(member.getRescuedSequence()).build();
+      received = VersionVectors.advance(received, member.getName(), rescued);
+    }
+    return received;
   }
 
   /** Rewrites a retired site's late record as a record of the primary that conflicts with none. */

@@ -51,7 +51,7 @@ public final class RecordReceiver {
 
   public boolean isDuplicate() {
     view.log().requireRunning();
-    if (record.getSequence() > Retirement.getReceivedSequence(view, record.getOrigin())) {
+    if (!VersionVectors.covers(Retirement.getReceived(view), record)) {
       return false;
     }
     checkInvariant(
@@ -88,7 +88,7 @@ public final class RecordReceiver {
             .allMatch(dependency ->
                 VersionVectors.getSequence(log.getApplied(), dependency.getKey())
                     >= dependency.getValue());
-    if (record.getSequence() != Retirement.getReceivedSequence(view, origin) + 1
+    if (record.getSequence() != VersionVectors.getSequence(Retirement.getReceived(view), origin) + 1
         || log.getNextSnapshotChunk() > 0
         // A rescue writes a record of this site, which must wait for the end of a recovery.
         || (isFromRetiredSite()

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.site.Retirement;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -87,7 +88,7 @@ public final class StreamReceiver {
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
   private DeliveryResult.Builder readResult(long projectId) {
     return DeliveryResult.newBuilder()
-        .setApplied(site.read(projectId, StreamReceiver::getReceived));
+        .setApplied(site.read(projectId, Retirement::getReceived));
   }
 
   private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {
@@ -120,7 +121,7 @@ public final class StreamReceiver {
   private void awaitPredecessors(long projectId, VersionVector after) {
     Predicate<ProjectView> readyOrStopped =
         view ->
-            VersionVectors.covers(getReceived(view), after)
+            VersionVectors.covers(Retirement.getReceived(view), after)
                 || !view.log().state().getStreamFault().isEmpty();
     if (!watcher.awaitCondition(projectId, getWaitTimeout(), readyOrStopped)) {
       throw new RefusedException(Code.STREAM_GAP, "an earlier delivery did not arrive");
@@ -155,7 +156,7 @@ public final class StreamReceiver {
 
   private static Plan createPlan(ProjectHandle project, List<IncomingRecord> records) {
     try (project) {
-      VersionVector received = getReceived(project.view());
+      VersionVector received = Retirement.getReceived(project.view());
       long pruneEpoch = project.view().log().state().getPruneEpoch();
       List<IncomingRecord> applicable = new ArrayList<>();
       // Only within one origin's stream does a record apply strictly after its predecessors.
@@ -218,15 +219,7 @@ public final class StreamReceiver {
     return Empty.getDefaultInstance();
   }
 
-  /** Returns the applied records, and those of retired sites that were rescued instead. */
-  private static VersionVector getReceived(ProjectView view) {
-    VersionVector received = view.log().getApplied();
-    for (SiteState member : view.state().getSitesList()) {
-      StreamHead rescued = StreamHead.newBuilder().setSequence(member.getRescuedSequence()).build();
-      received = VersionVectors.advance(received, member.getName(), rescued);
-    }
-    return received;
-  }
+  
 
   private Duration getWaitTimeout() {
     return site.config().progressTimeout().dividedBy(3);

@@ -135,11 +135,11 @@ final class Installation {
     if (isRetired(receiver)) {
       return false;
     }
-    if (sender.view().log().needsSnapshot(getReceived(receiver, sender))) {
+    if (sender.view().log().needsSnapshot(receiver.getReceived())) {
       installSnapshot(sender, receiver);
       return true;
     }
-    return listMissingRecords(sender, getReceived(receiver, sender), 1).stream()
+    return listMissingRecords(sender, receiver.getReceived(), 1).stream()
         .anyMatch(logged -> !deliverRecord(sender, receiver, logged).records().isEmpty());
   }
 
@@ -203,14 +203,7 @@ final class Installation {
   }
 
   /** Returns what {@code receiver} acknowledges to {@code sender}, rescued records included. */
-  static VersionVector getReceived(SimulatedSite receiver, SimulatedSite sender) {
-    return VersionVectors.advance(
-        receiver.getApplied(),
-        sender.name(),
-        StreamHead.newBuilder()
-            .setSequence(Retirement.getReceivedSequence(receiver.view(), sender.name()))
-            .build());
-  }
+  
 
   /** Destroys every disk of {@code site}, restores its backup and runs the handshakes. */
   void restoreBackup(SimulatedSite site) {
@@ -247,7 +240,7 @@ final class Installation {
           while (deliverNextRecord(site, peer)) {
             progressed = true;
           }
-          acknowledge(site, peer, getReceived(peer, site), false);
+          acknowledge(site, peer, peer.getReceived(), false);
         }
       }
     }

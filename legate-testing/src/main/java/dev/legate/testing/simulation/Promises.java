@@ -96,7 +96,7 @@ final class Promises {
               && !VersionVectors.covers(primary.log().getApplied(), record)
               && !installation.ledger().wasAppliedEarly(record);
       Violation.check(
-          Retirement.getReceivedSequence(primary, record.getOrigin()) >= record.getSequence(),
+          VersionVectors.covers(Retirement.getReceived(primary), record),
           "P1: request %s never reached the primary",
           record.getRequestId());
       for (Change change : record.getChangesList()) {

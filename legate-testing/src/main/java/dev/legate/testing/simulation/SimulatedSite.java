@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.site.Retirement;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -51,7 +52,9 @@ final class SimulatedSite {
     return new ProjectView(store, name, PROJECT_ID);
   }
 
-  VersionVector getApplied() {
+  VersionVector getReceived() { return Retirement.getReceived(view()); }
+
+VersionVector getApplied() {
     return view().log().getApplied();
   }
 

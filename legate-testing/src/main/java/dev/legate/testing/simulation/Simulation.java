@@ -212,7 +212,7 @@ public final class Simulation {
 
   private void sendAcknowledgement(SimulatedNetwork.Route route) {
     SimulatedNetwork.Route recordRoute = route.reverse();
-    VersionVector received = Installation.getReceived(recordRoute.receiver(), recordRoute.sender());
+    VersionVector received = recordRoute.receiver().getReceived();
     network.sendDatagram(
         route, () -> installation.acknowledge(route.receiver(), route.sender(), received, false));
   }
