@@ -42,7 +42,7 @@ record ClusterLayout(ClusterSpec spec, int basePort) {
     }
 
     /**
-     * Returns the address at which this node reaches the rest of a partitionable site. Each node
+     * Returns the address at which this node reaches the rest of a partitionable cluster. Each node
      * has its own, which tells the emulator the source of a connection.
      */
     String gatewayHost() {
@@ -111,17 +111,22 @@ record ClusterLayout(ClusterSpec spec, int basePort) {
                   /* isWideArea= */ true));
         }
       }
-      for (Node source : listNodes(target.site())) {
-        if (spec.isPartitionable() && !source.equals(target)) {
-          endpoints.add(createSiteEndpoint(source, target, target.rpcPort()));
-          endpoints.add(createSiteEndpoint(source, target, target.raftPort()));
+      for (Node source : listNodes()) {
+        if (!spec.isPartitionable() || source.equals(target)) {
+          continue;
+        }
+        if (source.site().equals(target.site())) {
+          endpoints.add(createGatewayEndpoint(source, target, target.rpcPort()));
+          endpoints.add(createGatewayEndpoint(source, target, target.raftPort()));
+        } else {
+          endpoints.add(createGatewayEndpoint(source, target, linkPort(source.site(), target)));
         }
       }
     }
     return endpoints;
   }
 
-  private static LinkProxy.Endpoint createSiteEndpoint(Node source, Node target, int port) {
+  private static LinkProxy.Endpoint createGatewayEndpoint(Node source, Node target, int port) {
     return new LinkProxy.Endpoint(
         new InetSocketAddress(source.gatewayHost(), port),
         toAddress(port),

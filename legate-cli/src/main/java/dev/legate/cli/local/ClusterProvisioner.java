@@ -118,7 +118,7 @@ final class ClusterProvisioner {
       if (site.equals(primary) != peer.site().equals(primary)) {
         addresses
             .withObjectProperty(peer.site())
-            .put(peer.name(), LOOPBACK + ":" + layout.linkPort(site, peer));
+            .put(peer.name(), toNodeAddress(peer).host() + ":" + layout.linkPort(site, peer));
       }
     }
   }
@@ -132,11 +132,10 @@ final class ClusterProvisioner {
     return new NodeAddress(node.name(), host, node.rpcPort(), node.raftPort());
   }
 
-  /** Resolves the other nodes of the site to the emulator. See {@link Node#gatewayHost}. */
+  /** Resolves the other nodes to the emulator. See {@link Node#gatewayHost}. */
   private String formatHostsFile(Node node) {
     String peerNames =
-        layout.listNodes(node.site()).stream()
-            .filter(peer -> !peer.equals(node))
+        layout.listNodes().stream().filter(peer -> !peer.equals(node))
             .map(Node::name)
             .collect(joining(" "));
     return "%s localhost %s%n%s %s%n"

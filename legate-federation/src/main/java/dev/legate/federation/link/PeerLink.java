@@ -1,5 +1,10 @@
 package dev.legate.federation.link;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.legate.federation.FederationConfig;
+import dev.legate.cluster.NodeAddress;
+import java.util.function.BooleanSupplier;
+import java.util.OptionalDouble;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -55,6 +60,11 @@ public final class PeerLink {
   private Instant lastContactTime;
   private volatile Deadline settlingDeadline;
   private volatile PeerState state;
+
+  /** Expires before the link times out, so that a relay is ready by then. */
+  private volatile Deadline directReplyDeadline;
+
+  private volatile boolean relayed;
   private volatile boolean closed;
 
   PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
@@ -65,14 +75,13 @@ public final class PeerLink {
         addresses.entrySet().stream()
             .map(address ->
                 new PeerNode(
-                    site.cluster().rpcClient(),
+                    site,
                     new NodeIdentity(peer, address.getKey()),
-                    HostAndPort.fromString(address.getValue()),
-                    site.config().bulkConnections()))
+                    HostAndPort.fromString(address.getValue())))
             .toList();
     this.flowControl = new FlowControl(site.config());
     this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
-    this.settlingDeadline = firstContactDeadline;
+    this.settlingDeadline = firstContactDeadline; this.directReplyDeadline = createDirectReplyDeadline(site.config());
     this.lastContactTime = site.clock().instant();
     this.state = new PeerState(peer, false, lastContactTime, Duration.ZERO);
   }
@@ -123,11 +132,13 @@ public final class PeerLink {
     return addresses;
   }
 
-  boolean reportsRemoval(NodeIdentity node) {
-    return node.site().equals(peer) && removedNodes.contains(node.node());
-  }
+  boolean isRelayed() { return relayed; }
 
-  boolean reportsRetirement() {
+ Optional<PeerNode> findNode(String name) { return nodes.stream().filter(node -> node.name().equals(name)).findFirst(); }
+
+boolean reportsRemoval(NodeIdentity node) { return node.site().equals(peer) && removedNodes.contains(node.node()); }
+
+boolean reportsRetirement() {
     return streamContacts().anyMatch(contact -> contact.reply().getRetired());
   }
 
@@ -138,7 +149,7 @@ public final class PeerLink {
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
             Comparator.comparing(PeerNode::isReady)
-                .thenComparing(node -> node.name().equals(holder))
+                .thenComparing(PeerNode::isDirect).thenComparing(node -> node.name().equals(holder))
                 .thenComparingInt(node ->
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
   }
@@ -152,57 +163,76 @@ public final class PeerLink {
       logger.warn("Site {} is unreachable: federation.addresses.{} is not set", peer, peer);
     }
     for (PeerNode node : nodes) {
-      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node));
+      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node)); site.tasks().start("relayed heartbeats to " + node.name(), () -> sendRelayedHeartbeats(node));
     }
   }
 
   void close() {
     closed = true;
-    nodes.forEach(PeerNode::markUnreachable);
+    nodes.forEach(PeerNode::disconnect); nodes.forEach(PeerNode::clearRelay);
     updateState();
   }
 
   private void sendHeartbeats(PeerNode node) {
+    repeatHeartbeat(() -> {
+      boolean answered = node.tryHeartbeat(createHeartbeat());
+      if (answered) {
+        directReplyDeadline = createDirectReplyDeadline(site.config());
+      }
+      return answered;
+    });
+  }
+
+  /** Tries the other nodes of this site in turn, while no node of the peer answers directly. */
+  private void sendRelayedHeartbeats(PeerNode node) {
+    // Each node of the peer starts with another relay, so that one dead relay costs no timeout.
+    AtomicInteger relayIndex = new AtomicInteger(nodes.indexOf(node));
+    repeatHeartbeat(() -> {
+      List<String> candidates = directReplyDeadline.isExpired() ? listOtherLocalNodes() : List.of();
+      if (candidates.isEmpty()) {
+        node.clearRelay();
+        return false;
+      }
+      Relay relay = new Relay(site, candidates.get(Math.floorMod(relayIndex.get(), candidates.size())));
+      boolean answered = node.tryHeartbeat(createHeartbeat(), relay);
+      if (!answered) {
+        relayIndex.incrementAndGet();
+      }
+      return answered;
+    });
+  }
+
+  private void repeatHeartbeat(BooleanSupplier tryHeartbeat) {
     while (!closed && site.tasks().isRunning()) {
       Deadline nextHeartbeat = Deadline.after(site.config().heartbeatInterval());
-      sendHeartbeat(node);
+      if (tryHeartbeat.getAsBoolean()) {
+        recordContact();
+      }
       updateState();
       Tasks.sleep(nextHeartbeat.getRemaining());
     }
   }
 
-  private void sendHeartbeat(PeerNode node) {
-    Heartbeat heartbeat =
-        Heartbeat.newBuilder()
-            .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
-            .build();
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    try {
-      HeartbeatReply reply =
-          node.controlChannel().call(HEARTBEAT, heartbeat, site.config().linkTimeout());
-      Contact contact = new Contact(reply, stopwatch.elapsed());
-      if (!node.isReachable()) {
-        // A request that raced with the start of the cut may have left a half-open connection.
-        node.dropDataConnections();
-      }
-      removedNodes.addAll(reply.getRemovedNodesList());
-      node.markReachable(contact);
-      recordContact(contact);
-    } catch (RpcException e) {
-      logger.debug("Heartbeat to node {} of site {} failed", node.name(), peer, e);
-      node.markUnreachable();
-    }
+  private List<String> listOtherLocalNodes() {
+    return site.cluster().listNodes().stream().map(NodeAddress::name).filter(name -> !name.equals(site.cluster().nodeName())).toList();
   }
 
-  private synchronized void recordContact(Contact contact) {
-    lastContactTime = site.clock().instant();
+  private Heartbeat createHeartbeat() {
+    return Heartbeat.newBuilder().setNode(site.cluster().nodeName())
+        .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond()).build();
+  }
 
-    double credit =
-        streamContacts()
-            .mapToLong(last -> last.reply().getCreditBytesPerSecond())
-            .average()
-            .orElse((double) contact.reply().getCreditBytesPerSecond());
-    flowControl.applyCredit((long) credit, findRoundTripTime().orElse(contact.roundTripTime()));
+  private static Deadline createDirectReplyDeadline(FederationConfig config) {
+    return Deadline.after(config.heartbeatInterval().plus(config.linkTimeout()).dividedBy(2));
+  }
+
+  private synchronized void recordContact() {
+    lastContactTime = site.clock().instant();
+    streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList())); OptionalDouble credit = streamContacts().mapToLong(last -> last.reply().getCreditBytesPerSecond()).average();
+    Optional<Duration> roundTripTime = findRoundTripTime();
+    if (credit.isPresent() && roundTripTime.isPresent()) {
+      flowControl.applyCredit((long) credit.getAsDouble(), roundTripTime.get());
+    }
   }
 
   private synchronized void updateState() {
@@ -215,6 +245,11 @@ public final class PeerLink {
       logger.info("The link to site {} is {}", peer, connected ? "up" : "down");
     }
     state = new PeerState(peer, connected, since, roundTripTime.orElse(Duration.ZERO));
+    boolean wasRelayed = relayed;
+    relayed = connected && nodes.stream().noneMatch(PeerNode::isDirect);
+    if (relayed && !wasRelayed) {
+      logger.warn("This node reaches site {} only through other nodes of its own site", peer);
+    }
     if (connected) {
       firstContact.countDown();
     }

@@ -1,87 +1,169 @@
 package dev.legate.federation.link;
 
-import com.google.common.net.HostAndPort;
+import dev.legate.federation.proto.RelayResponse;
 import dev.legate.cluster.rpc.RpcChannel;
-import dev.legate.cluster.rpc.RpcClient;
-import dev.legate.cluster.tls.NodeIdentity;
+import com.google.common.base.Stopwatch;
+import java.util.stream.IntStream;
 import dev.legate.federation.proto.HeartbeatReply;
-import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-
+import com.google.common.net.HostAndPort;
+import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.proto.Heartbeat;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.proto.SiteRequest;
+import dev.legate.cluster.rpc.RpcException;
+import java.util.List;
+import dev.legate.core.proto.Refusal.Code;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.RefusedException;
+import dev.legate.federation.proto.RelayRequest;
 /**
  * The connections to one node of another site. Heartbeats, small requests and bulk data each have
- * their own, so that none waits behind a slower kind in a socket buffer.
+ * their own, so that none waits behind a slower kind in a socket buffer. While they are down,
+ * requests go through a {@link Relay}, if one reaches the node.
  */
 final class PeerNode {
   /** A heartbeat that was answered. */
   record Contact(HeartbeatReply reply, Duration roundTripTime) {}
 
-  private final String name;
+  private record RelayedContact(Relay relay, Contact contact) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(PeerNode.class);
+
+  private final FederationConfig config;
+  private final NodeIdentity identity;
   private final RpcChannel controlChannel;
   private final RpcChannel liveChannel;
   private final List<RpcChannel> bulkChannels;
   private final AtomicInteger nextBulkIndex = new AtomicInteger();
-  private volatile Optional<Contact> contact = Optional.empty();
+  private volatile Optional<Contact> directContact = Optional.empty();
+  private volatile Optional<RelayedContact> relayedContact = Optional.empty();
 
-  PeerNode(RpcClient client, NodeIdentity identity, HostAndPort address, int bulkConnectionCount) {
+  PeerNode(LocalSite site, NodeIdentity identity, HostAndPort address) {
     Function<String, RpcChannel> channels =
-        purpose -> client.getChannel(identity, address.getHost(), address.getPort(), purpose);
-    this.name = identity.node();
+        purpose -> site.cluster().rpcClient().getChannel(identity, address.getHost(), address.getPort(), purpose);
+    this.config = site.config();
+    this.identity = identity;
     this.controlChannel = channels.apply("control");
     this.liveChannel = channels.apply("live");
     this.bulkChannels =
-        IntStream.range(0, bulkConnectionCount).mapToObj(i -> channels.apply("bulk-" + i)).toList();
+        IntStream.range(0, config.bulkConnections()).mapToObj(i -> channels.apply("bulk-" + i)).toList();
   }
 
   String name() {
-    return name;
-  }
-
-  RpcChannel controlChannel() {
-    return controlChannel;
-  }
-
-  RpcChannel selectChannel(boolean bulk) {
-    return bulk
-        ? bulkChannels.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkChannels.size()))
-        : liveChannel;
+    return identity.node();
   }
 
   /** Returns the last heartbeat, unless it failed. */
   Optional<Contact> findContact() {
-    return contact;
+    return directContact.or(() -> relayedContact.map(RelayedContact::contact));
   }
 
   boolean isReachable() {
-    return contact.isPresent();
+    return findContact().isPresent();
+  }
+
+  boolean isDirect() {
+    return directContact.isPresent();
   }
 
   boolean isReady() {
-    return contact.filter(last -> last.reply().getReady()).isPresent();
+    return findContact().filter(last -> last.reply().getReady()).isPresent();
   }
 
-  void markReachable(Contact newContact) {
-    contact = Optional.of(newContact);
+  SiteResponse sendRequest(SiteRequest request, boolean bulk) {
+    Optional<RelayedContact> relayed = relayedContact;
+    if (relayed.isPresent() && !isDirect()) {
+      return relayed.get().relay().sendRequest(identity, request, bulk);
+    }
+    return sendDirectRequest(request, bulk);
+  }
+
+  /** Serves another node's {@link Relay}. It never relays in turn, so no request can loop. */
+  RelayResponse relayCall(RelayRequest call) {
+    requireDirect();
+    RelayResponse.Builder response = RelayResponse.newBuilder();
+    return call.hasHeartbeat()
+        ? response.setHeartbeat(sendDirectHeartbeat(call.getHeartbeat())).build()
+        : response.setResponse(sendDirectRequest(call.getRequest(), call.getBulk())).build();
+  }
+
+  /** Returns whether the node answered. */
+  boolean tryHeartbeat(Heartbeat heartbeat) {
+    Optional<Contact> contact = tryContact(() -> sendDirectHeartbeat(heartbeat));
+    if (contact.isEmpty()) {
+      disconnect();
+      return false;
+    }
+    if (!isDirect()) {
+      // A request that raced with the start of the cut may have left a half-open connection.
+      dropDataConnections();
+    }
+    directContact = contact;
     // Opening a connection takes three round trips, which no request should pay for.
     liveChannel.checkConnected();
     bulkChannels.forEach(RpcChannel::checkConnected);
+    return true;
+  }
+
+  /** Returns whether the node answered through {@code relay}. */
+  boolean tryHeartbeat(Heartbeat heartbeat, Relay relay) {
+    Optional<Contact> contact = tryContact(() -> relay.sendHeartbeat(identity, heartbeat));
+    relayedContact = contact.map(answered -> new RelayedContact(relay, answered));
+    return contact.isPresent();
+  }
+
+  void clearRelay() {
+    relayedContact = Optional.empty();
   }
 
   /** Drops the connections: TCP can take minutes to notice a silent cut, and to notice its end. */
-  void markUnreachable() {
-    boolean wasReachable = isReachable();
-    contact = Optional.empty();
+  void disconnect() {
+    boolean wasDirect = isDirect();
+    directContact = Optional.empty();
     controlChannel.reconnect();
-    if (wasReachable) {
+    if (wasDirect) {
       dropDataConnections();
     }
   }
 
-  void dropDataConnections() {
+  private Optional<Contact> tryContact(Supplier<HeartbeatReply> heartbeat) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      return Optional.of(new Contact(heartbeat.get(), stopwatch.elapsed()));
+    } catch (RpcException | RefusedException e) {
+      logger.debug("Heartbeat to node {} of site {} failed", name(), identity.site(), e);
+      return Optional.empty();
+    }
+  }
+
+  private HeartbeatReply sendDirectHeartbeat(Heartbeat heartbeat) {
+    return controlChannel.call(PeerLink.HEARTBEAT, heartbeat, config.linkTimeout());
+  }
+
+  private SiteResponse sendDirectRequest(SiteRequest request, boolean bulk) {
+    requireDirect();
+    RpcChannel channel = bulk
+        ? bulkChannels.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkChannels.size()))
+        : liveChannel;
+    return channel.call(SiteTransport.SEND, request, config.progressTimeout());
+  }
+
+  private void requireDirect() {
+    if (!isDirect()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "node %s of %s is unreachable".formatted(name(), identity.site()));
+    }
+  }
+
+  private void dropDataConnections() {
     liveChannel.reconnect();
     bulkChannels.forEach(RpcChannel::reconnect);
   }

@@ -50,16 +50,12 @@ public final class Route {
 
   private <Q extends Message, R extends Message> R exchange(
       SiteMethod<Q, R> method, Q request, boolean bulk) {
-    if (!node.isReachable()) {
-      throw new RefusedException(
-          Code.UNAVAILABLE, "node %s of %s is unreachable".formatted(node.name(), link.peer()));
-    }
+    
     // Read first: once the request is sent, only its handler may throw a refusal.
     int peerIncarnation = site.getIncarnation(link.peer());
     SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
     SiteResponse response =
-        node.selectChannel(bulk)
-            .call(SiteTransport.SEND, envelope, site.config().progressTimeout());
+        node.sendRequest(envelope, bulk);
     if (response.getIncarnation() < peerIncarnation) {
       throw new OutcomeUnknownException(
           "%s answered as its replaced incarnation %d"

@@ -152,6 +152,15 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     local.healLink();
   }
 
+  /** Cuts {@code node} alone off from the other sites. {@link #healLink()} does not undo this. */
+  public void cutLink(TestNode node) {
+    blockNodeRoutes(listLinkRoutes(node));
+  }
+
+  public void healLink(TestNode node) {
+    local.updateNetwork(conditions -> conditions.unblock(listLinkRoutes(node)));
+  }
+
   public void setRoundTripTime(Duration roundTripTime) {
     local.updateNetwork(conditions -> conditions.withRoundTripTime(roundTripTime));
   }
@@ -162,8 +171,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
 
   /** Cuts {@code node} off from the rest of its site. Clients and other sites still reach it. */
   public void isolateNode(TestNode node) {
-    checkState(local.getSpec().isPartitionable(), "The cluster was built without partitionable()");
-    local.updateNetwork(conditions -> conditions.block(listSiteRoutes(node)));
+    blockNodeRoutes(listSiteRoutes(node));
   }
 
   public void reconnectNode(TestNode node) {
@@ -207,6 +215,16 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       injectorByNode.put(node.name(), injector);
       local.setNodeEnvironment(node.name(), injector.getEnvironment(library));
     }
+  }
+
+  private void blockNodeRoutes(Set<Route> routes) {
+    checkState(local.getSpec().isPartitionable(), "The cluster was built without partitionable()");
+    local.updateNetwork(conditions -> conditions.block(routes));
+  }
+
+  private Set<Route> listLinkRoutes(TestNode node) {
+    List<String> remoteNodes = nodes().stream().filter(other -> !other.site().equals(node.site())).map(TestNode::name).toList();
+    return Route.between(List.of(node.name()), remoteNodes);
   }
 
   private Set<Route> listSiteRoutes(TestNode node) {
@@ -258,7 +276,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       return this;
     }
 
-    /** Enables {@link #isolateNode}, at the cost of a proxy between the nodes of a site. */
+    /** Enables {@link #isolateNode} and {@link #cutLink(TestNode)}, through a proxy for each node. */
     public Builder partitionable() {
       isPartitionable = true;
       return this;

@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.cluster.TestNode;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
@@ -22,9 +23,11 @@ final class Conditions {
 
   /** Returns the sum of a Prometheus metric over its labels and the nodes of {@code site}. */
   static double sumMetric(ClusterClient cluster, TestSite site, String name) {
-    return site.nodes().stream()
-        .flatMap(node ->
-            node.api(cluster.admin()).send("GET", "/metrics", null).requireSuccess().body().lines())
+    return site.nodes().stream().mapToDouble(node -> sumMetric(cluster, node, name)).sum();
+  }
+
+  static double sumMetric(ClusterClient cluster, TestNode node, String name) {
+    return node.api(cluster.admin()).send("GET", "/metrics", null).requireSuccess().body().lines()
         .filter(line -> line.startsWith(name + "{") || line.startsWith(name + " "))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();

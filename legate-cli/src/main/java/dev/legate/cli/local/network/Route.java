@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 
-/** One direction of the traffic between two sites, or between two nodes of one site. */
+/** One direction of the traffic between two sites, or between two nodes. */
 public record Route(String source, String destination) {
   /**
    * Returns both directions between every name in {@code first} and every name in {@code second}.
