@@ -74,6 +74,9 @@ paths:
               required: [confirm]
               properties:
                 confirm: {type: string}
+                restoresSinceBackup:
+                  type: integer
+                  description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.
       responses:
         "200":
           description: OK
@@ -104,6 +107,15 @@ paths:
       summary: Recover this site's lost records from its peers after a rollback
       tags: [Sites]
       x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                restoresSinceBackup:
+                  type: integer
+                  description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.
       responses:
         "202":
           description: Started

@@ -101,6 +101,13 @@ public final class BackupCommand {
                 "Restored shards %s on %s as of %s.%n",
                 shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
       }
+      if (config.federation().sites().size() <= 1) {
+        requireNonNull(spec)
+            .commandLine()
+            .getOut()
+            .println(
+                "Without a replica, the site stays read-only until you run `legate site recover --restores-since-backup COUNT`.");
+      }
     }
   }
 }

@@ -135,7 +135,8 @@ final class ClusterProvisioner {
   /** Resolves the other nodes to the emulator. See {@link Node#gatewayHost}. */
   private String formatHostsFile(Node node) {
     String peerNames =
-        layout.listNodes().stream().filter(peer -> !peer.equals(node))
+        layout.listNodes().stream()
+            .filter(peer -> !peer.equals(node))
             .map(Node::name)
             .collect(joining(" "));
     return "%s localhost %s%n%s %s%n"

@@ -124,11 +124,14 @@ public final class SiteCommand {
               paramLabel = "SITE",
               required = true,
               description = "The site's name, again.")
-          String confirmation)
+          String confirmation,
+      @Mixin RestoreCountOption restoreCount)
       throws InterruptedException {
     options
         .createClient()
-        .post(SITES_PATH + "/" + encode(site) + "/retire", Map.of("confirm", confirmation));
+        .post(
+            SITES_PATH + "/" + encode(site) + "/retire",
+            restoreCount.toBody().put("confirm", confirmation));
     // A recovering primary retires the site as the last step of its recovery.
     awaitRecovery(options);
     options.printResult(
@@ -180,9 +183,10 @@ public final class SiteCommand {
   @Command(
       name = "recover",
       description =
-          "After a rollback of all of this site's disks, get its lost records from its peers.")
-  void recoverSite(@Mixin ClientOptions options) throws InterruptedException {
-    options.createClient().post("/api/legate/v1/recovery", null);
+          "Make this site writable after a rollback of all its disks, or after a restore without peers.")
+  void recoverSite(@Mixin ClientOptions options, @Mixin RestoreCountOption restoreCount)
+      throws InterruptedException {
+    options.createClient().post("/api/legate/v1/recovery", restoreCount.toBody());
     options.getErr().println("The site is read-only until it has the records of all its peers.");
     options.printResult(
         awaitRecovery(options), "The site accepts writes again. Run `legate site verify` next.");

@@ -1,8 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.proto.StreamHead;
-import dev.legate.core.stream.VersionVectors;
-import dev.legate.core.proto.VersionVector;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -14,9 +11,12 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.List;
 

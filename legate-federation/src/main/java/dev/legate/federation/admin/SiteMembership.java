@@ -18,6 +18,7 @@ import dev.legate.federation.site.Topology;
 import dev.legate.federation.write.ProjectInitializer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Adds and retires replicas. Both commit to the catalog only; {@link ProjectInitializer} then
@@ -68,8 +69,13 @@ public final class SiteMembership {
     }
   }
 
-  /** Revokes a replica's leases and number blocks without its consent. This cannot be undone. */
-  public void retireSite(Actor actor, String name) {
+  /**
+   * Revokes a replica's leases and number blocks without its consent. This cannot be undone.
+   *
+   * @param restoresSinceBackup read only during a recovery; see {@link
+   *     SiteRecovery#announceRestore}
+   */
+  public void retireSite(Actor actor, String name, Optional<Integer> restoresSinceBackup) {
     Topology topology = requirePrimary();
     if (topology.listRetiredSites().contains(name)) {
       return;
@@ -78,7 +84,7 @@ public final class SiteMembership {
       throw new RefusedException(Code.NOT_FOUND, "%s is not a replica".formatted(name));
     }
     if (site.isRecovering()) {
-      recovery.abandonPeer(name);
+      recovery.abandonPeer(name, restoresSinceBackup);
     } else {
       commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(name));
     }

@@ -8,6 +8,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import dev.legate.core.RefusedException;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,10 @@ public final class SiteRecovery {
   private static final ByteString ADOPTED = ByteString.copyFromUtf8("adopted");
 
   private static final ByteString ANNOUNCED = ByteString.copyFromUtf8("announced");
+
+  /** In the restore marker, followed by the operator's count of restores since the backup. */
+  private static final String RESTORE_COUNT_PREFIX = "restores:";
+
   private static final String ABANDONED_PREFIX = "federation/abandoned/";
 
   private final LocalSite site;
@@ -71,18 +77,69 @@ public final class SiteRecovery {
     site.tasks().repeat("recover after a restore", POLL_INTERVAL, this::recoverIfRestored);
   }
 
-  /** Treats this site as restored, after its disks were rolled back by other means. */
-  public void announceRestore() {
-    if (!site.isRecovering()) {
+  /**
+   * Treats this site as restored, if it is not recovering already.
+   *
+   * @param restoresSinceBackup the earlier restores and recoveries of this site since its data was
+   *     saved. Each took an incarnation, which a site without a peer cannot learn in any other way.
+   */
+  public void announceRestore(Optional<Integer> restoresSinceBackup) {
+    ByteString marker = findMarker().orElse(ByteString.EMPTY);
+    if (marker.equals(ADOPTED)) {
+      return;
+    }
+    ByteString newMarker =
+        restoresSinceBackup
+            .map(this::createCountMarker)
+            .orElse(marker.isEmpty() ? ANNOUNCED : marker);
+    requireIncarnationSource(newMarker, listRequiredPeers());
+    if (!newMarker.equals(marker)) {
       site.writeLocal(
           CATALOG_ID,
-          LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setValue(ANNOUNCED));
+          LocalMutation.newBuilder()
+              .setKey(LocalSite.RESTORED_KEY)
+              .setExpectedValue(marker)
+              .setValue(newMarker));
     }
   }
 
   /** Lets a recovering primary finish without {@code peer}, which it then retires. */
-  void abandonPeer(String peer) {
+  void abandonPeer(String peer, Optional<Integer> restoresSinceBackup) {
+    announceRestore(restoresSinceBackup);
+    requireIncarnationSource(
+        findMarker().orElse(ADOPTED),
+        listRequiredPeers().stream().filter(other -> !other.equals(peer)).toList());
     site.writeLocal(CATALOG_ID, LocalSite.put(ABANDONED_PREFIX + peer, BoolValue.of(true)));
+  }
+
+  private Optional<ByteString> findMarker() {
+    return site.cluster().syncCatalog().local().find(LocalSite.RESTORED_KEY);
+  }
+
+  private ByteString createCountMarker(int restoresSinceBackup) {
+    int maxCount = ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1;
+    if (restoresSinceBackup < 0 || restoresSinceBackup > maxCount) {
+      throw new RefusedException(
+          Code.INVALID,
+          "restoresSinceBackup must be from 0 to %d, but is %d"
+              .formatted(maxCount, restoresSinceBackup));
+    }
+    return ByteString.copyFromUtf8(RESTORE_COUNT_PREFIX + restoresSinceBackup);
+  }
+
+  private static Optional<Integer> findRestoreCount(ByteString marker) {
+    return Optional.of(marker.toStringUtf8())
+        .filter(text -> text.startsWith(RESTORE_COUNT_PREFIX))
+        .map(text -> Integer.valueOf(text.substring(RESTORE_COUNT_PREFIX.length())));
+  }
+
+  private void requireIncarnationSource(ByteString marker, List<String> peers) {
+    if (peers.isEmpty() && !marker.equals(ADOPTED) && findRestoreCount(marker).isEmpty()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "no peer can tell %s which review numbers and IDs it has used; pass --restores-since-backup (restoresSinceBackup), the number of earlier restores and recoveries since the backup was taken"
+              .formatted(site.name()));
+    }
   }
 
   private void recoverIfRestored() {
@@ -124,12 +181,13 @@ public final class SiteRecovery {
   }
 
   private int takeIncarnation(List<String> peers) {
-    ByteString marker =
-        site.cluster().syncCatalog().local().find(LocalSite.RESTORED_KEY).orElse(ADOPTED);
+    ByteString marker = findMarker().orElse(ADOPTED);
     int highest = site.getIncarnation(site.name());
     if (marker.equals(ADOPTED)) {
       return highest;
     }
+    requireIncarnationSource(marker, peers);
+    highest += findRestoreCount(marker).orElse(0);
     for (String peer : peers) {
       highest = Math.max(highest, announceIncarnation(peer, 0));
     }

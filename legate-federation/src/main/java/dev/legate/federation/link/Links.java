@@ -1,7 +1,5 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.proto.RelayResponse;
-import dev.legate.federation.proto.RelayRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.ProjectView;
@@ -11,6 +9,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.proto.RelayRequest;
+import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
@@ -39,7 +39,12 @@ public final class Links {
     this.site = site;
     this.credits = credits;
     this.meters = meters;
-    site.cluster().rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat); site.cluster().rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call)); site.cluster().rpcServer().refuseRemovedNodes(caller -> linksByPeer.values().stream().anyMatch(link -> link.reportsRemoval(caller)));
+    site.cluster().rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
+    site.cluster().rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
+    site.cluster()
+        .rpcServer()
+        .refuseRemovedNodes(
+            caller -> linksByPeer.values().stream().anyMatch(link -> link.reportsRemoval(caller)));
   }
 
   public void start() {
@@ -134,7 +139,8 @@ public final class Links {
   }
 
   private void addGauges(String peer) {
-    addGauge("legate.link.connected", peer, current -> current.isConnected() ? 1 : 0); addGauge("legate.link.relayed", peer, current -> current.isRelayed() ? 1 : 0);
+    addGauge("legate.link.connected", peer, current -> current.isConnected() ? 1 : 0);
+    addGauge("legate.link.relayed", peer, current -> current.isRelayed() ? 1 : 0);
     addGauge(
         "legate.link.round.trip.seconds",
         peer,
@@ -152,16 +158,26 @@ public final class Links {
   }
 
   private RelayResponse relayCall(RelayRequest call) {
-    return findTo(call.getPeer()).flatMap(link -> link.findNode(call.getNode()))
-        .orElseThrow(() -> new RefusedException(Code.UNAVAILABLE, "%s has no address for node %s of %s".formatted(site.cluster().nodeName(), call.getNode(), call.getPeer())))
+    return findTo(call.getPeer())
+        .flatMap(link -> link.findNode(call.getNode()))
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.UNAVAILABLE,
+                "%s has no address for node %s of %s"
+                    .formatted(site.cluster().nodeName(), call.getNode(), call.getPeer())))
         .relayCall(call);
   }
 
-  private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) { NodeIdentity sender = heartbeat.getNode().isEmpty() ? caller : new NodeIdentity(caller.site(), heartbeat.getNode());
+  private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) {
+    NodeIdentity sender =
+        heartbeat.getNode().isEmpty()
+            ? caller
+            : new NodeIdentity(caller.site(), heartbeat.getNode());
     return HeartbeatReply.newBuilder()
         .setReady(site.cluster().isReady() && site.tasks().isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
-        .addAllRemovedNodes(site.cluster().listRemovedNodes()).setRetired(site.topology().listRetiredSites().contains(caller.site()))
+        .addAllRemovedNodes(site.cluster().listRemovedNodes())
+        .setRetired(site.topology().listRetiredSites().contains(caller.site()))
         .build();
   }
 }

@@ -1,19 +1,14 @@
 package dev.legate.federation.link;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.legate.federation.FederationConfig;
-import dev.legate.cluster.NodeAddress;
-import java.util.function.BooleanSupplier;
-import java.util.OptionalDouble;
-import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.link.PeerNode.Contact;
 import dev.legate.federation.proto.Heartbeat;
@@ -26,10 +21,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +79,8 @@ public final class PeerLink {
             .toList();
     this.flowControl = new FlowControl(site.config());
     this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
-    this.settlingDeadline = firstContactDeadline; this.directReplyDeadline = createDirectReplyDeadline(site.config());
+    this.settlingDeadline = firstContactDeadline;
+    this.directReplyDeadline = createDirectReplyDeadline(site.config());
     this.lastContactTime = site.clock().instant();
     this.state = new PeerState(peer, false, lastContactTime, Duration.ZERO);
   }
@@ -132,13 +131,19 @@ public final class PeerLink {
     return addresses;
   }
 
-  boolean isRelayed() { return relayed; }
+  boolean isRelayed() {
+    return relayed;
+  }
 
- Optional<PeerNode> findNode(String name) { return nodes.stream().filter(node -> node.name().equals(name)).findFirst(); }
+  Optional<PeerNode> findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
 
-boolean reportsRemoval(NodeIdentity node) { return node.site().equals(peer) && removedNodes.contains(node.node()); }
+  boolean reportsRemoval(NodeIdentity node) {
+    return node.site().equals(peer) && removedNodes.contains(node.node());
+  }
 
-boolean reportsRetirement() {
+  boolean reportsRetirement() {
     return streamContacts().anyMatch(contact -> contact.reply().getRetired());
   }
 
@@ -149,7 +154,8 @@ boolean reportsRetirement() {
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
             Comparator.comparing(PeerNode::isReady)
-                .thenComparing(PeerNode::isDirect).thenComparing(node -> node.name().equals(holder))
+                .thenComparing(PeerNode::isDirect)
+                .thenComparing(node -> node.name().equals(holder))
                 .thenComparingInt(node ->
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
   }
@@ -163,13 +169,15 @@ boolean reportsRetirement() {
       logger.warn("Site {} is unreachable: federation.addresses.{} is not set", peer, peer);
     }
     for (PeerNode node : nodes) {
-      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node)); site.tasks().start("relayed heartbeats to " + node.name(), () -> sendRelayedHeartbeats(node));
+      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node));
+      site.tasks().start("relayed heartbeats to " + node.name(), () -> sendRelayedHeartbeats(node));
     }
   }
 
   void close() {
     closed = true;
-    nodes.forEach(PeerNode::disconnect); nodes.forEach(PeerNode::clearRelay);
+    nodes.forEach(PeerNode::disconnect);
+    nodes.forEach(PeerNode::clearRelay);
     updateState();
   }
 
@@ -193,7 +201,8 @@ boolean reportsRetirement() {
         node.clearRelay();
         return false;
       }
-      Relay relay = new Relay(site, candidates.get(Math.floorMod(relayIndex.get(), candidates.size())));
+      Relay relay =
+          new Relay(site, candidates.get(Math.floorMod(relayIndex.get(), candidates.size())));
       boolean answered = node.tryHeartbeat(createHeartbeat(), relay);
       if (!answered) {
         relayIndex.incrementAndGet();
@@ -214,12 +223,17 @@ boolean reportsRetirement() {
   }
 
   private List<String> listOtherLocalNodes() {
-    return site.cluster().listNodes().stream().map(NodeAddress::name).filter(name -> !name.equals(site.cluster().nodeName())).toList();
+    return site.cluster().listNodes().stream()
+        .map(NodeAddress::name)
+        .filter(name -> !name.equals(site.cluster().nodeName()))
+        .toList();
   }
 
   private Heartbeat createHeartbeat() {
-    return Heartbeat.newBuilder().setNode(site.cluster().nodeName())
-        .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond()).build();
+    return Heartbeat.newBuilder()
+        .setNode(site.cluster().nodeName())
+        .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
+        .build();
   }
 
   private static Deadline createDirectReplyDeadline(FederationConfig config) {
@@ -228,7 +242,9 @@ boolean reportsRetirement() {
 
   private synchronized void recordContact() {
     lastContactTime = site.clock().instant();
-    streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList())); OptionalDouble credit = streamContacts().mapToLong(last -> last.reply().getCreditBytesPerSecond()).average();
+    streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
+    OptionalDouble credit =
+        streamContacts().mapToLong(last -> last.reply().getCreditBytesPerSecond()).average();
     Optional<Duration> roundTripTime = findRoundTripTime();
     if (credit.isPresent() && roundTripTime.isPresent()) {
       flowControl.applyCredit((long) credit.getAsDouble(), roundTripTime.get());

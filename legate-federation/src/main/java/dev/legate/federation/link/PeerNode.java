@@ -1,29 +1,30 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.proto.RelayResponse;
-import dev.legate.cluster.rpc.RpcChannel;
 import com.google.common.base.Stopwatch;
-import java.util.stream.IntStream;
+import com.google.common.net.HostAndPort;
+import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.proto.RelayRequest;
+import dev.legate.federation.proto.RelayResponse;
+import dev.legate.federation.proto.SiteRequest;
+import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.LocalSite;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import com.google.common.net.HostAndPort;
-import dev.legate.federation.proto.SiteResponse;
-import dev.legate.federation.proto.Heartbeat;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
-import dev.legate.federation.FederationConfig;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.proto.SiteRequest;
-import dev.legate.cluster.rpc.RpcException;
-import java.util.List;
-import dev.legate.core.proto.Refusal.Code;
-import java.time.Duration;
 import org.slf4j.LoggerFactory;
-import dev.legate.cluster.tls.NodeIdentity;
-import dev.legate.core.RefusedException;
-import dev.legate.federation.proto.RelayRequest;
+
 /**
  * The connections to one node of another site. Heartbeats, small requests and bulk data each have
  * their own, so that none waits behind a slower kind in a socket buffer. While they are down,
@@ -48,13 +49,18 @@ final class PeerNode {
 
   PeerNode(LocalSite site, NodeIdentity identity, HostAndPort address) {
     Function<String, RpcChannel> channels =
-        purpose -> site.cluster().rpcClient().getChannel(identity, address.getHost(), address.getPort(), purpose);
+        purpose ->
+            site.cluster()
+                .rpcClient()
+                .getChannel(identity, address.getHost(), address.getPort(), purpose);
     this.config = site.config();
     this.identity = identity;
     this.controlChannel = channels.apply("control");
     this.liveChannel = channels.apply("live");
     this.bulkChannels =
-        IntStream.range(0, config.bulkConnections()).mapToObj(i -> channels.apply("bulk-" + i)).toList();
+        IntStream.range(0, config.bulkConnections())
+            .mapToObj(i -> channels.apply("bulk-" + i))
+            .toList();
   }
 
   String name() {
@@ -150,9 +156,10 @@ final class PeerNode {
 
   private SiteResponse sendDirectRequest(SiteRequest request, boolean bulk) {
     requireDirect();
-    RpcChannel channel = bulk
-        ? bulkChannels.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkChannels.size()))
-        : liveChannel;
+    RpcChannel channel =
+        bulk
+            ? bulkChannels.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkChannels.size()))
+            : liveChannel;
     return channel.call(SiteTransport.SEND, request, config.progressTimeout());
   }
 

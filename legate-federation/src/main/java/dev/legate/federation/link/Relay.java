@@ -1,19 +1,23 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.proto.RelayResponse;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.RelayRequest;
-import dev.legate.federation.proto.Heartbeat;
-import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteRequest;
-import java.time.Duration;
 import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.LocalSite;
+import java.time.Duration;
+
 /** Another node of this site, through which this node reaches a peer while its own link is down. */
 final class Relay {
   static final RpcMethod<RelayRequest, RelayResponse> METHOD =
-      RpcMethod.unary("Federation/Relay", RelayRequest.getDefaultInstance(), RelayResponse.getDefaultInstance());
+      RpcMethod.unary(
+          "Federation/Relay",
+          RelayRequest.getDefaultInstance(),
+          RelayResponse.getDefaultInstance());
 
   private final LocalSite site;
   private final String nodeName;
@@ -24,11 +28,17 @@ final class Relay {
   }
 
   HeartbeatReply sendHeartbeat(NodeIdentity target, Heartbeat heartbeat) {
-    return call(target, RelayRequest.newBuilder().setHeartbeat(heartbeat), site.config().linkTimeout()).getHeartbeat();
+    return call(
+            target, RelayRequest.newBuilder().setHeartbeat(heartbeat), site.config().linkTimeout())
+        .getHeartbeat();
   }
 
   SiteResponse sendRequest(NodeIdentity target, SiteRequest request, boolean bulk) {
-    return call(target, RelayRequest.newBuilder().setRequest(request).setBulk(bulk), site.config().progressTimeout()).getResponse();
+    return call(
+            target,
+            RelayRequest.newBuilder().setRequest(request).setBulk(bulk),
+            site.config().progressTimeout())
+        .getResponse();
   }
 
   private RelayResponse call(NodeIdentity target, RelayRequest.Builder request, Duration timeout) {

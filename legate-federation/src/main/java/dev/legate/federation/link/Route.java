@@ -2,8 +2,6 @@ package dev.legate.federation.link;
 
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
@@ -50,12 +48,11 @@ public final class Route {
 
   private <Q extends Message, R extends Message> R exchange(
       SiteMethod<Q, R> method, Q request, boolean bulk) {
-    
+
     // Read first: once the request is sent, only its handler may throw a refusal.
     int peerIncarnation = site.getIncarnation(link.peer());
     SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
-    SiteResponse response =
-        node.sendRequest(envelope, bulk);
+    SiteResponse response = node.sendRequest(envelope, bulk);
     if (response.getIncarnation() < peerIncarnation) {
       throw new OutcomeUnknownException(
           "%s answered as its replaced incarnation %d"

@@ -121,10 +121,14 @@ public final class LocalSite {
   /** Refuses unless this site may append to its own streams. */
   public void requireWritable() {
     if (isRecovering()) {
+      String condition =
+          topology.listPeers().isEmpty()
+              ? "an administrator has run `legate site recover --restores-since-backup COUNT`"
+              : "it has recovered its later records from "
+                  + String.join(", ", topology.listPeers());
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s was restored from a backup and is read-only until it has recovered its later records from %s"
-              .formatted(name(), String.join(", ", topology.listPeers())));
+          "%s was restored from a backup and is read-only until %s".formatted(name(), condition));
     }
     if (isRetired()) {
       throw new RefusedException(

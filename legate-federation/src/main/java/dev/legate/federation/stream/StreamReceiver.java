@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.core.site.Retirement;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -17,9 +16,8 @@ import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
-import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
@@ -87,8 +85,7 @@ public final class StreamReceiver {
 
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
   private DeliveryResult.Builder readResult(long projectId) {
-    return DeliveryResult.newBuilder()
-        .setApplied(site.read(projectId, Retirement::getReceived));
+    return DeliveryResult.newBuilder().setApplied(site.read(projectId, Retirement::getReceived));
   }
 
   private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {
@@ -218,8 +215,6 @@ public final class StreamReceiver {
     requireAccepted(site.cluster().submit(command.build()));
     return Empty.getDefaultInstance();
   }
-
-  
 
   private Duration getWaitTimeout() {
     return site.config().progressTimeout().dividedBy(3);

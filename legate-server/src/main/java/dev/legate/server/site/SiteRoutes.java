@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -23,13 +24,19 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The status of this site, and the administration of the installation's sites. */
 final class SiteRoutes {
   private record AddSiteBody(@Nullable Map<String, String> addresses) {}
 
-  private record RetireSiteBody(@Nullable String confirm) {}
+  private record RetireSiteBody(
+      @Nullable String confirm,
+      @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
+
+  private record RecoveryBody(
+      @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private final FederationNode federation;
   private final Catalog catalog;
@@ -113,10 +120,14 @@ final class SiteRoutes {
 
   private void retireSite(RequestContext request) {
     String site = request.pathParam("site");
-    if (!site.equals(request.readBody(RetireSiteBody.class).confirm())) {
+    RetireSiteBody body = request.readBody(RetireSiteBody.class);
+    if (!site.equals(body.confirm())) {
       throw HttpError.invalid("retirement cannot be undone; set confirm to the site's name");
     }
-    federation.membership().retireSite(request.principal().toActor(), site);
+    federation
+        .membership()
+        .retireSite(
+            request.principal().toActor(), site, Optional.ofNullable(body.restoresSinceBackup()));
     listSites(request);
   }
 
@@ -138,7 +149,10 @@ final class SiteRoutes {
   }
 
   private void startRecovery(RequestContext request) {
-    federation.recovery().announceRestore();
+    federation
+        .recovery()
+        .announceRestore(
+            Optional.ofNullable(request.readBody(RecoveryBody.class).restoresSinceBackup()));
     request.respond(202, Json.object().put("recovering", true));
   }
 

@@ -117,6 +117,17 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
         "Disk faults need Linux and a cluster without productionJvm()");
   }
 
+  /** Kills all nodes of {@code site} and replaces their data with {@code backup}, by the CLI. */
+  public void restoreSite(TestSite site, Path backup) {
+    killSite(site);
+    for (TestNode node : site.nodes()) {
+      wipeNode(node);
+      String configFile = local.getDirectory().configFile(node.name()).toString();
+      site.runCli(admin(), "backup", "restore", "--config", configFile, backup.toString())
+          .requireSuccess();
+    }
+  }
+
   /** Sends SIGKILL to all nodes of {@code site} at once. */
   public void killSite(TestSite site) {
     ManagedProcess.forEachConcurrently(
@@ -223,7 +234,11 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
   }
 
   private Set<Route> listLinkRoutes(TestNode node) {
-    List<String> remoteNodes = nodes().stream().filter(other -> !other.site().equals(node.site())).map(TestNode::name).toList();
+    List<String> remoteNodes =
+        nodes().stream()
+            .filter(other -> !other.site().equals(node.site()))
+            .map(TestNode::name)
+            .toList();
     return Route.between(List.of(node.name()), remoteNodes);
   }
 
@@ -276,7 +291,9 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       return this;
     }
 
-    /** Enables {@link #isolateNode} and {@link #cutLink(TestNode)}, through a proxy for each node. */
+    /**
+     * Enables {@link #isolateNode} and {@link #cutLink(TestNode)}, through a proxy for each node.
+     */
     public Builder partitionable() {
       isPartitionable = true;
       return this;

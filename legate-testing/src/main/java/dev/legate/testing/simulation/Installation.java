@@ -13,9 +13,7 @@ import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Dependencies;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
@@ -201,9 +199,6 @@ final class Installation {
                     .setRewind(rewind)
                     .setRecovering(site.isRecovering())));
   }
-
-  /** Returns what {@code receiver} acknowledges to {@code sender}, rescued records included. */
-  
 
   /** Destroys every disk of {@code site}, restores its backup and runs the handshakes. */
   void restoreBackup(SimulatedSite site) {

@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.site.Retirement;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Retirement;
 
 /** One site as the protocol sees it: the real state machine over an in-memory store. */
 final class SimulatedSite {
@@ -52,9 +52,11 @@ final class SimulatedSite {
     return new ProjectView(store, name, PROJECT_ID);
   }
 
-  VersionVector getReceived() { return Retirement.getReceived(view()); }
+  VersionVector getReceived() {
+    return Retirement.getReceived(view());
+  }
 
-VersionVector getApplied() {
+  VersionVector getApplied() {
     return view().log().getApplied();
   }
 

@@ -1,10 +1,10 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testing.cluster.TestNode;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import java.util.concurrent.Callable;
 
@@ -27,7 +27,11 @@ final class Conditions {
   }
 
   static double sumMetric(ClusterClient cluster, TestNode node, String name) {
-    return node.api(cluster.admin()).send("GET", "/metrics", null).requireSuccess().body().lines()
+    return node.api(cluster.admin())
+        .send("GET", "/metrics", null)
+        .requireSuccess()
+        .body()
+        .lines()
         .filter(line -> line.startsWith(name + "{") || line.startsWith(name + " "))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();

@@ -102,13 +102,10 @@ class NodeCommandTest {
                   .stderr())
           .contains("is not empty");
 
-      site.nodes().forEach(cluster::wipeNode);
-      for (TestNode node : site.nodes()) {
-        site.runCli(admin, "backup", "restore", "--config", getConfigFile(cluster, node), backup)
-            .requireSuccess();
-      }
+      cluster.restoreSite(site, Path.of(backup));
       cluster.startSite(site);
       assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/main", backedUpId);
+      site.runCli(admin, "site", "recover", "--restores-since-backup=0").requireSuccess();
       String laterId = git.commitFile("later.txt", "text", "Add a file after the restore");
       await()
           .atMost(TestCluster.TIMEOUT)

@@ -1,0 +1,115 @@
+package dev.legate.testing.federation;
+
+import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.ContinuousPushes;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest {
+  private final List<Long> numbersAndIds = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  @Test
+  void eachSiteRecoversFromItsBackupWhileTheOtherTakesPushes() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestUser user = cluster.createUser("asha");
+      TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
+      main.push(cluster.primary());
+      cluster.awaitConvergence();
+      List<TrackedBranch> branches = new ArrayList<>();
+
+      for (TestSite site : cluster.sites()) {
+        TestSite liveSite = site.equals(cluster.primary()) ? cluster.replica() : cluster.primary();
+        TrackedBranch handedOver =
+            openReview(site, user, main.fork("handed-over-by-" + site.name()));
+        Path backup = createBackup(cluster, site);
+        TrackedBranch later = openReview(site, user, main.fork(site.name() + "/later"));
+        later.tryPush(site, 2 << 20).requireAcknowledged();
+        handedOver.moveLease(site, liveSite);
+        TrackedBranch inLaterProject =
+            new TrackedBranch(user, cluster.createProject(user), site.name() + "/topic");
+        inLaterProject.push(site);
+        cluster.awaitConvergence();
+
+        try (ContinuousPushes pushes =
+            new ContinuousPushes(List.of(liveSite), user, List.of(main.project()))) {
+          pushes.awaitProgress();
+          cluster.restoreSite(site, backup);
+          cluster.startSite(site);
+          waitUntil(
+              "recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
+          pushes.awaitProgress();
+          pushes.stopAndVerify(List.of(liveSite));
+          cluster.awaitConvergence();
+          pushes.stopAndVerify(List.of(site));
+        }
+
+        assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
+        branches.addAll(List.of(handedOver, later, inLaterProject));
+        branches.forEach(branch -> branch.push(site));
+        branches.add(openReview(site, user, main.fork(site.name() + "/restored")));
+        cluster.awaitConvergence();
+        branches.forEach(branch -> cluster.sites().forEach(branch::verifyContent));
+      }
+      assertThat(numbersAndIds).doesNotHaveDuplicates();
+      cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+    }
+  }
+
+  @Test
+  void siteWithoutPeersRepeatsNoNumberOrIdAfterTwoRestoresOfOneBackup() {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      TrackedBranch main = new TrackedBranch(admin, cluster.createProject(admin), "main");
+      main.push(site);
+      Path backup = createBackup(cluster, site);
+      openReview(site, admin, main.fork("topic"));
+
+      for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+        cluster.restoreSite(site, backup);
+        cluster.startSite(site);
+        assertThat(site.runCli(admin, "site", "recover").stderr())
+            .contains("--restores-since-backup");
+        assertThat(main.tryPush(site, 1).rejections().toString())
+            .contains("read-only", "legate site recover");
+
+        site.runCli(admin, "site", "recover", "--restores-since-backup=" + restoreCount)
+            .requireSuccess();
+        openReview(site, admin, main.fork("topic"));
+      }
+      assertThat(numbersAndIds).doesNotHaveDuplicates();
+    }
+  }
+
+  private Path createBackup(TestCluster cluster, TestSite site) {
+    Path backup = directory.resolve(site.name() + ".zip");
+    site.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+    return backup;
+  }
+
+  /** Records the number of the new review and the ID of a comment on it. */
+  @CanIgnoreReturnValue
+  private TrackedBranch openReview(TestSite site, TestUser user, TrackedBranch branch) {
+    long number = branch.push(site, "review.create").reviewNumbers().getFirst();
+    String commentsPath = branch.project().apiPath("/issues/" + number + "/comments");
+    numbersAndIds.add(number);
+    numbersAndIds.add(
+        site.api(user).post(commentsPath, Map.of("body", "Comment")).path("id").asLong());
+    return branch;
+  }
+}
