@@ -34,10 +34,15 @@ final class ServerCommand implements Callable<Integer> {
     // gRPC and Lucene log through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
-    LegateNode node = LegateNode.start(loadConfig());
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-    Thread.currentThread().join();
-    return 0;
+    NodeConfig config = loadConfig();
+    while (true) {
+      LegateNode node = LegateNode.start(config);
+      Thread shutdownHook = new Thread(node::close, "shutdown");
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+      node.waitUntilRestartIsNeeded();
+      node.close();
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
   }
 
   private NodeConfig loadConfig() {

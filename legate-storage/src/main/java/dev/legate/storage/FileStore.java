@@ -174,7 +174,13 @@ public final class FileStore {
         if (ByteStreams.limit(content, length).transferTo(output) < length) {
           return false;
         }
-        channel.force(true);
+        try {
+          channel.force(true);
+        } catch (IOException e) {
+          // Linux reports a lost write only once, so a resumed transfer would seem durable.
+          Files.delete(path);
+          throw e;
+        }
         position += length;
       } while (position < size);
       return true;

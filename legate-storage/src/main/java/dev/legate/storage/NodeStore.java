@@ -20,6 +20,7 @@ public final class NodeStore implements AutoCloseable {
   /** Covers the keys and values of the database, the files and the snapshot stream. */
   static final int FORMAT_VERSION = 1;
 
+  private static final String DATABASE_DIRECTORY = "database";
   private static final Duration HEAP_BUDGET_TIMEOUT = Duration.ofMinutes(2);
   private static final byte[] FORMAT_VERSION_KEY = "format-version".getBytes(UTF_8);
 
@@ -39,11 +40,11 @@ public final class NodeStore implements AutoCloseable {
       throws IOException {
     Path root = directory.toAbsolutePath().normalize();
     // Opened first, because its lock keeps a second process out of the directory.
-    var database = new Database(root.resolve("database"), config.databaseCacheBytes());
+    var database = new Database(root.resolve(DATABASE_DIRECTORY), config.databaseCacheBytes());
     try {
       requireKnownFormat(database, root);
       var disk = new Disk(root, config.minimumFreeBytes());
-      disk.syncParents(root.resolve("database"));
+      disk.syncParents(root.resolve(DATABASE_DIRECTORY));
       return new NodeStore(
           root,
           new NodeResources(
@@ -88,6 +89,13 @@ public final class NodeStore implements AutoCloseable {
   /** Returns whether the database has failed a checksum, after which it cannot be opened again. */
   public boolean isDatabaseCorrupt() {
     return resources.database().isCorrupt();
+  }
+
+  /** Returns whether the database takes no writes although its disk works again. */
+  public boolean needsReopening() {
+    return resources.database().hasWriteFailure()
+        && !isDatabaseCorrupt()
+        && resources.disk().isWritable(directory.resolve(DATABASE_DIRECTORY));
   }
 
   Maintenance getMaintenance() {

@@ -31,19 +31,23 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One running node. It creates every module, and closes them in the reverse order. */
 public final class LegateNode implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LegateNode.class);
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final Routes routes = new Routes();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private BooleanSupplier needsRestart = () -> false;
   private volatile boolean stopping;
 
   private LegateNode(NodeConfig config) {
@@ -62,6 +66,14 @@ public final class LegateNode implements AutoCloseable {
     logger.info(
         "Node {} listens on {}:{}", config.node(), config.http().host(), config.http().port());
     return node;
+  }
+
+  /** Blocks until a disk fault has ended and has left the database read-only. */
+  public void waitUntilRestartIsNeeded() throws InterruptedException {
+    do {
+      Thread.sleep(DISK_CHECK_INTERVAL);
+    } while (!needsRestart.getAsBoolean());
+    logger.warn("Node {} restarts to reopen its database after a disk fault", config.node());
   }
 
   public Routes routes() {
@@ -85,6 +97,7 @@ public final class LegateNode implements AutoCloseable {
     PrometheusMeterRegistry meters = createMeterRegistry();
     NodeStore store =
         closeOnStop(DataDirectory.openStore(config.toNodeSettings(), config.storage(), meters));
+    needsRestart = store::needsReopening;
     ClusterNode cluster =
         closeOnStop(ClusterNode.open(config.toNodeSettings(), config.cluster(), store, meters));
     FederationNode federation =

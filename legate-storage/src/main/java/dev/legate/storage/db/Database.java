@@ -72,6 +72,7 @@ public final class Database implements AutoCloseable {
   private final Path corruptionMarker;
 
   private volatile boolean corrupt;
+  private volatile boolean lastWriteFailed;
   private volatile boolean closed;
 
   /** Throws {@link CorruptDataException} if the database is, or has been found, corrupt. */
@@ -135,6 +136,14 @@ public final class Database implements AutoCloseable {
     return corrupt;
   }
 
+  /**
+   * Returns whether the last write or sync failed. After any I/O error but a full disk, RocksDB
+   * refuses writes until it is reopened.
+   */
+  public boolean hasWriteFailure() {
+    return lastWriteFailed;
+  }
+
   /** Returns a view in which each read sees the latest write. */
   public View latest() {
     return latest;
@@ -151,7 +160,7 @@ public final class Database implements AutoCloseable {
   /** Makes every finished write durable. */
   public void sync() throws IOException {
     try {
-      run(() -> rocks.flushWal(/* sync= */ true));
+      runWrite(() -> rocks.flushWal(/* sync= */ true));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
@@ -227,6 +236,16 @@ public final class Database implements AutoCloseable {
           action.run();
           return true;
         });
+  }
+
+  private void runWrite(NativeAction write) {
+    try {
+      run(write);
+      lastWriteFailed = false;
+    } catch (UncheckedIOException e) {
+      lastWriteFailed = true;
+      throw e;
+    }
   }
 
   private static boolean isCorruption(RocksDBException failure) {
@@ -388,7 +407,7 @@ public final class Database implements AutoCloseable {
 
     /** Writes the mutations and empties the batch. */
     public void write() {
-      Runnable write = () -> run(() -> rocks.write(writeOptions, batch));
+      Runnable write = () -> runWrite(() -> rocks.write(writeOptions, batch));
       if (deletesRange) {
         readCache.writeAndClear(write);
       } else {

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -91,6 +92,22 @@ public final class Disk {
 
   public void requireReserve() {
     requireFreeBytes(getFreeBytes(), minimumFreeBytes / 2);
+  }
+
+  /** Returns whether the disk has free space, and takes a synced write in {@code directory}. */
+  public boolean isWritable(Path directory) {
+    Path probe = directory.resolve("write-probe");
+    try {
+      requireReserve();
+      try (var output = new FileOutputStream(probe.toFile())) {
+        output.write(0);
+        output.getFD().sync();
+      }
+      Files.delete(probe);
+      return true;
+    } catch (IOException | UncheckedIOException | RefusedException _) {
+      return false;
+    }
   }
 
   public static void deleteRecursively(Path directory) throws IOException {
