@@ -68,7 +68,7 @@ public final class FetchService {
     }
     try (Transfer transfer = admission.admit(access.principal().login());
         ProjectHandle project = cluster.read(access.projectId())) {
-      newAdvertiser(access, project, transfer.meter(output)).writeV0Refs(stateless);
+      newAdvertiser(access, project, new PacedOutputStream(output)).writeV0Refs(stateless);
     }
   }
 
@@ -112,7 +112,7 @@ public final class FetchService {
       // In version 0, JGit resolves include-tag and deepen-not among the advertised refs.
       sender.setAdvertisedRefs(
           repository.getRefDatabase().getRefs().stream().collect(toMap(Ref::getName, ref -> ref)));
-      sender.send(input, transfer.meter(output));
+      sender.send(input, new PacedOutputStream(output));
     }
   }
 
@@ -122,8 +122,8 @@ public final class FetchService {
         ProjectHandle project = cluster.read(access.projectId())) {
       switch (command.name()) {
         case "ls-refs" ->
-            newAdvertiser(access, project, transfer.meter(output)).writeV2Refs(command);
-        case "fetch" -> fetch(access, project, command, transfer, transfer.meter(output));
+            newAdvertiser(access, project, new PacedOutputStream(output)).writeV2Refs(command);
+        case "fetch" -> fetch(access, project, command, transfer, new PacedOutputStream(output));
         default -> throw PacketLines.createProtocolError("unknown command " + command.name());
       }
     }

@@ -2,6 +2,7 @@ package dev.legate.server.git;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.legate.storage.cpu.CpuScheduler;
 import java.time.Duration;
 
 /**
@@ -9,7 +10,9 @@ import java.time.Duration;
  *
  * @param maxRequests pushes and fetches in progress, beyond which more are refused
  * @param maxRequestsPerUser the same limit for one user
- * @param bulkThreads long-running transfers that may use a processor at the same time
+ * @param bulkThreads processors that long computations may use together
+ * @param targetUtilization fraction of the processors beyond which long computations and floods are
+ *     slowed while other users are active
  * @param maxClones clones in progress; each holds memory for its objects
  * @param queueTimeout how long a clone waits to become one of them
  * @param cacheBytes heap for ref advertisements and for responses to repeated fetches
@@ -18,6 +21,7 @@ public record GitConfig(
     int maxRequests,
     int maxRequestsPerUser,
     int bulkThreads,
+    double targetUtilization,
     int maxClones,
     Duration queueTimeout,
     long cacheBytes) {
@@ -25,6 +29,10 @@ public record GitConfig(
     checkPositive("maxRequests", maxRequests);
     checkPositive("maxRequestsPerUser", maxRequestsPerUser);
     checkPositive("bulkThreads", bulkThreads);
+    checkArgument(
+        targetUtilization > 0 && targetUtilization <= 1,
+        "targetUtilization=%s must be above 0 and at most 1",
+        targetUtilization);
     checkPositive("maxClones", maxClones);
   }
 
@@ -33,7 +41,8 @@ public record GitConfig(
     return new GitConfig(
         1024,
         128,
-        Math.max(1, runtime.availableProcessors() / 2),
+        runtime.availableProcessors(),
+        CpuScheduler.DEFAULT_TARGET_UTILIZATION,
         32,
         Duration.ofSeconds(60),
         runtime.maxMemory() / 8);

@@ -4,6 +4,8 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUploads;
+import dev.legate.storage.cpu.CpuScheduler;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 
 /** Wires pushes and fetches, which share their admission control and their ref listings. */
@@ -17,6 +19,12 @@ public final class GitModule {
       Federation federation,
       ReviewUploads uploads,
       MeterRegistry meters) {
+    CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
+    FunctionCounter.builder(
+            "legate.cpu.paced.seconds",
+            CpuScheduler.shared(),
+            scheduler -> scheduler.getTotalDelay().toMillis() / 1e3)
+        .register(meters);
     AdmissionControl admission = new AdmissionControl(config, meters);
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);

@@ -99,14 +99,12 @@ public final class PushService {
       return;
     }
     PushReport report = new PushReport(request, origin.mayBeRepeat());
-    try (AdmissionControl.Transfer transfer = admission.admit(access.principal().login())) {
+    try (var _ = admission.admit(access.principal().login())) {
       readOptimistically(
           access.projectId(),
           !request.mayUploadReview() && !origin.mayBeRepeat(),
           input,
-          project ->
-              new Receiver(access, origin, request, project, report)
-                  .receive(transfer, input, output));
+          project -> new Receiver(access, origin, request, project, report).receive(input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       if (!request.listTips().isEmpty()) {
@@ -184,11 +182,9 @@ public final class PushService {
       this.report = report;
     }
 
-    void receive(AdmissionControl.Transfer transfer, InputStream pack, OutputStream output)
-        throws IOException {
+    void receive(InputStream pack, OutputStream output) throws IOException {
       List<ObjectId> tips = request.listTips();
-      try (Quarantine quarantine =
-          tips.isEmpty() ? null : project.objects().ingest(transfer.meter(pack), tips)) {
+      try (Quarantine quarantine = tips.isEmpty() ? null : project.objects().ingest(pack, tips)) {
         List<RefUpdate> updates;
         try (ObjectReader reader =
             quarantine == null ? project.objects().newReader() : quarantine.newReader()) {
@@ -202,7 +198,6 @@ public final class PushService {
         if (quarantine != null) {
           template.setObjects(quarantine.payload());
         }
-        transfer.releaseProcessor();
         // No HTTP proxy repeats a request once its response has begun.
         output.flush();
         new PushOperation(federation::execute, project, template.build(), request.isAtomic(), this)

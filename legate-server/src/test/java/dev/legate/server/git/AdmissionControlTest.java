@@ -1,13 +1,10 @@
 package dev.legate.server.git;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.server.git.AdmissionControl.Transfer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +15,7 @@ class AdmissionControlTest {
               /* maxRequests= */ 3,
               /* maxRequestsPerUser= */ 2,
               /* bulkThreads= */ 1,
+              /* targetUtilization= */ 1,
               /* maxClones= */ 1,
               Duration.ZERO,
               0),
@@ -37,13 +35,21 @@ class AdmissionControlTest {
   }
 
   @Test
-  void aSmallTransferProceedsWhileClonesHoldEveryPermit() throws IOException {
-    admission.admit("ci").admitClone();
+  void keepsClonePermitsForOtherUsers() {
+    AdmissionControl fourClones =
+        new AdmissionControl(
+            new GitConfig(10, 10, 1, 1, /* maxClones= */ 4, Duration.ZERO, 0),
+            new SimpleMeterRegistry());
+    for (int i = 0; i < 3; i++) {
+      fourClones.admit("ci").admitClone();
+    }
 
-    assertThatThrownBy(admission.admit("ci")::admitClone)
-        .hasMessageContaining("1 clones in progress");
-    assertThat(
-            admission.admit("asha").meter(new ByteArrayInputStream(new byte[4096])).readAllBytes())
-        .hasSize(4096);
+    assertThatThrownBy(fourClones.admit("ci")::admitClone).hasMessageContaining("clones of ci");
+    Transfer last = fourClones.admit("asha");
+    last.admitClone();
+    assertThatThrownBy(fourClones.admit("jonas")::admitClone)
+        .hasMessageContaining("4 clones in progress");
+    last.close();
+    assertThatNoException().isThrownBy(fourClones.admit("jonas")::admitClone);
   }
 }
