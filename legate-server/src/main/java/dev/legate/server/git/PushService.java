@@ -10,6 +10,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
+import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -52,6 +53,7 @@ public final class PushService {
   private final Federation federation;
   private final ReviewUploads uploads;
   private final RefListingCache listings;
+  private final FormerTips formerTips = new FormerTips();
   private final AdmissionControl admission;
   private final PushMessages messages;
   private final Timer acceptedPushes;
@@ -78,10 +80,13 @@ public final class PushService {
   public void advertise(ProjectAccess access, OutputStream output) throws IOException {
     access.require(Permission.WRITE);
     RefListing listing;
+    List<ObjectId> knownIds;
     try (ProjectHandle project = cluster.read(access.projectId())) {
       listing = listings.get(project);
+      knownIds =
+          formerTips.list(project, RefNames.BRANCH_PREFIX + access.project().getDefaultBranch());
     }
-    listing.writePushAdvertisement(CAPABILITIES, output);
+    listing.writePushAdvertisement(CAPABILITIES, knownIds, output);
   }
 
   /**

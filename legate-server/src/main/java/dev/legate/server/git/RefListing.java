@@ -85,7 +85,9 @@ final class RefListing {
     return chunks.values().stream().mapToLong(chunk -> chunk.lines.length).sum();
   }
 
-  void writePushAdvertisement(String capabilities, OutputStream output) throws IOException {
+  /** The client need not send what the refs or {@code knownIds} reach. */
+  void writePushAdvertisement(String capabilities, List<ObjectId> knownIds, OutputStream output)
+      throws IOException {
     PacketLineOut packets = PacketLines.newWriter(output);
     if (chunks.isEmpty()) {
       packets.writeString(ObjectId.zeroId().name() + " capabilities^{}\0" + capabilities + "\n");
@@ -95,6 +97,9 @@ final class RefListing {
       first.writeLines(1, first.refs.size(), output);
       for (Chunk chunk : chunks.tailMap(chunks.firstKey(), /* inclusive= */ false).values()) {
         output.write(chunk.lines);
+      }
+      for (ObjectId id : knownIds) {
+        packets.writeString(id.name() + " .have\n");
       }
     }
     packets.end();

@@ -62,6 +62,21 @@ class PushTest {
   }
 
   @Test
+  void receivesOnlyNewObjectsFromAClientThatIsBehindTheDefaultBranch() {
+    git.commitFile("a", "1", "First");
+    git.run("push", "origin", "main");
+    StockGit colleague = StockGit.clone(directory.resolve("colleague"), replicaUrl);
+    git.commitFile("a", "2", "Second");
+    git.run("push", "origin", "main");
+
+    colleague.commitFile("b", "3", "Third");
+
+    assertThat(colleague.run("push", "--progress", "origin", "HEAD:" + BRANCH).stderr())
+        .as("one commit, one tree and one blob")
+        .contains("Total 3 ");
+  }
+
+  @Test
   void splitsAPushByOwnerUnlessItIsAtomic() {
     String commitId = git.commitFile("a", "1", "First");
     git.run("tag", "--annotate", "--message", "Release", "v1");
