@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.base.Throwables;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.storage.cpu.CpuScheduler;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,7 +69,13 @@ final class Dispatcher {
     }
     // This may read the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
-    route.handler().handle(request);
+    try (var _ =
+        request
+            .findPrincipal()
+            .map(principal -> CpuScheduler.shared().startRequest(principal.login()))
+            .orElse(null)) {
+      route.handler().handle(request);
+    }
   }
 
   private static void respondWithError(Route route, RequestContext request, HttpError error)

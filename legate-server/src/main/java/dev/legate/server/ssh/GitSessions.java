@@ -18,6 +18,7 @@ import dev.legate.server.git.PushOrigin;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
+import dev.legate.storage.cpu.CpuScheduler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -88,18 +89,20 @@ final class GitSessions {
       ProjectAccess access, GitSession session, InputStream clientInput, OutputStream output)
       throws IOException {
     InputStream input = catalog.authorizer().createRevalidator(access).wrapInput(clientInput);
-    if (session.getPush()) {
-      git.pushes().advertise(access, output);
-      output.flush();
-      git.pushes()
-          .receive(
-              access,
-              new PushOrigin(session.getRequestId(), baseUrl, /* mayBeRepeat= */ false),
-              input,
-              output);
-    } else {
-      git.fetches()
-          .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
+    try (var _ = CpuScheduler.shared().startRequest(access.principal().login())) {
+      if (session.getPush()) {
+        git.pushes().advertise(access, output);
+        output.flush();
+        git.pushes()
+            .receive(
+                access,
+                new PushOrigin(session.getRequestId(), baseUrl, /* mayBeRepeat= */ false),
+                input,
+                output);
+      } else {
+        git.fetches()
+            .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
+      }
     }
     output.flush();
   }
