@@ -91,6 +91,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         new TopologyController(
             this,
             context.topology(),
+            projectDirectory,
             context.consensus(),
             id -> shards.get(id).client(),
             foundingTopology);

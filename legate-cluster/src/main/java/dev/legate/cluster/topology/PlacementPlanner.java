@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.core.number.UniqueIds;
@@ -80,7 +81,7 @@ public final class PlacementPlanner {
       int shardCount =
           planner.stayingNodes.size() * topology.getShardsPerThreeNodes() / REPLICA_COUNT;
       planner.addShards(Math.min(shardCount, UniqueIds.MAX_SHARD_COUNT - 1));
-      planner.plan.getShardsBuilderList().stream().skip(1).forEach(planner::rebalance);
+      planner.rebalanceShards();
     }
     planner.dropEmptiedNodes();
     return planner.plan.build();
@@ -106,15 +107,36 @@ public final class PlacementPlanner {
     }
   }
 
-  private void rebalance(ShardPlacement.Builder shard) {
-    List<String> members = new ArrayList<>(shard.getMembersList());
-    Optional<String> destination = findLeastLoadedNode(members);
-    if (shard.getCreating() || shard.getTargetMembersCount() > 0 || destination.isEmpty()) {
-      return;
+  private void rebalanceShards() {
+    // A new shard has no weight yet.
+    if (plan.getShardsList().stream().noneMatch(ShardPlacement::getCreating)) {
+      plan.getShardsBuilderList().stream()
+          .skip(1)
+          .sorted(Comparator.comparing(ShardWeights::getWeight, Comparator.reverseOrder()))
+          .forEach(this::rebalanceShard);
     }
-    String source = Collections.max(members, Comparator.comparingInt(replicaCounts::count));
-    if (replicaCounts.count(source) > replicaCounts.count(destination.get()) + 1
-        && incomingCounts.count(destination.get()) < MAX_INCOMING_MOVES) {
+  }
+
+  /** Ignores lighter shards, which later fill the gaps that the heavier ones leave. */
+  private void rebalanceShard(ShardPlacement.Builder shard) {
+    int weight = ShardWeights.getWeight(shard);
+    Multiset<String> loads = HashMultiset.create();
+    for (ShardPlacementOrBuilder other : plan.getShardsOrBuilderList()) {
+      int otherWeight = ShardWeights.getWeight(other);
+      if (otherWeight >= weight) {
+        Placements.listDesiredMembers(other).forEach(node -> loads.add(node, otherWeight));
+      }
+    }
+    Comparator<String> byLoad = Comparator.comparingInt(loads::count);
+    List<String> members = new ArrayList<>(shard.getMembersList());
+    String source = Collections.max(members, byLoad);
+    Optional<String> destination =
+        destinations.stream()
+            .filter(node -> !members.contains(node))
+            .min(byLoad)
+            .filter(node -> loads.count(source) > loads.count(node) + weight)
+            .filter(node -> incomingCounts.count(node) < MAX_INCOMING_MOVES);
+    if (shard.getTargetMembersCount() == 0 && destination.isPresent()) {
       members.set(members.indexOf(source), destination.get());
       startMove(shard, members);
     }

@@ -1,14 +1,12 @@
 package dev.legate.cluster.topology;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +14,12 @@ import java.util.Set;
 
 /** Questions about a {@link Topology}. */
 public final class Placements {
+  private static final LoadingCache<Topology, List<String>> PREFERRED_LEADERS =
+      Caffeine.newBuilder()
+          .maximumSize(4)
+          .executor(Runnable::run)
+          .build(LeaderPlanner::planLeaders);
+
   private Placements() {}
 
   /** Returns the nodes that keep a replica: the members, and those that are about to become one. */
@@ -43,18 +47,8 @@ public final class Placements {
         .toList();
   }
 
-  /** Returns the member that leads the shard when leaders are spread evenly. */
+  /** Returns the member that leads the shard when work is spread evenly. */
   public static Optional<String> findPreferredLeader(Topology topology, int shardId) {
-    Multiset<String> leaderCounts = HashMultiset.create();
-    // The metadata shard has the least work, so it chooses last.
-    for (ShardPlacement shard : topology.getShardsList().reversed()) {
-      String leader =
-          Collections.min(listDesiredMembers(shard), Comparator.comparingInt(leaderCounts::count));
-      if (shard.getId() == shardId) {
-        return Optional.of(leader);
-      }
-      leaderCounts.add(leader);
-    }
-    return Optional.empty();
+    return PREFERRED_LEADERS.get(topology).stream().skip(shardId).findFirst();
   }
 }

@@ -2,12 +2,15 @@ package dev.legate.cluster.topology;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import java.util.List;
@@ -59,6 +62,18 @@ public final class ProjectDirectory {
     return projectIds.stream()
         .map(id -> Objects.requireNonNullElseGet(loaded.get(id), () -> getShardId(id)))
         .toList();
+  }
+
+  /** Returns the number of projects by shard ID, at the cost of a scan. */
+  Multiset<Integer> countProjects() {
+    Multiset<Integer> counts = HashMultiset.create();
+    localCatalog
+        .local()
+        .scan(
+            KEY_PREFIX,
+            ScanOrder.ASCENDING,
+            (_, value) -> counts.add(Integer.valueOf(value.toStringUtf8())));
+    return counts;
   }
 
   private int assignShard(String key) {

@@ -22,21 +22,27 @@ import org.slf4j.LoggerFactory;
 public final class TopologyController {
   private static final Logger logger = LoggerFactory.getLogger(TopologyController.class);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COUNT_INTERVAL = Duration.ofMinutes(1);
 
   private final SiteCluster cluster;
   private final SiteTopology topology;
+  private final ProjectDirectory directory;
   private final ConsensusNode consensus;
   private final IntFunction<GroupClient> clients;
   private final Optional<Topology> foundingTopology;
+  private Deadline nextCount = Deadline.after(Duration.ZERO);
+  private int countedShardCount;
 
   public TopologyController(
       SiteCluster cluster,
       SiteTopology topology,
+      ProjectDirectory directory,
       ConsensusNode consensus,
       IntFunction<GroupClient> clients,
       Optional<Topology> foundingTopology) {
     this.cluster = cluster;
     this.topology = topology;
+    this.directory = directory;
     this.consensus = consensus;
     this.clients = clients;
     this.foundingTopology = foundingTopology;
@@ -49,7 +55,9 @@ public final class TopologyController {
     }
     Topology current = topology.get();
     Topology updated =
-        current.getShardsCount() == 0 ? foundingTopology.orElse(current) : recordProgress(current);
+        current.getShardsCount() == 0
+            ? foundingTopology.orElse(current)
+            : updateWeights(recordProgress(current));
     // Nodes are probed only when there is something to plan.
     if (updated.equals(current)
         && !PlacementPlanner.planNextSteps(current, _ -> true).equals(current)) {
@@ -61,6 +69,19 @@ public final class TopologyController {
           .filter(shard -> !current.getShardsList().contains(shard))
           .forEach(TopologyController::logPlacement);
     }
+  }
+
+  private Topology updateWeights(Topology current) {
+    if (!nextCount.isExpired() && current.getShardsCount() == countedShardCount) {
+      return current;
+    }
+    Topology updated = ShardWeights.updateWeights(current, directory.countProjects());
+    // A change may still lose its compare-and-set.
+    if (updated.equals(current)) {
+      nextCount = Deadline.after(COUNT_INTERVAL);
+      countedShardCount = current.getShardsCount();
+    }
+    return updated;
   }
 
   private Topology recordProgress(Topology current) {
