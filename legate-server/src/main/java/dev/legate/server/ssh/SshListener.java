@@ -137,6 +137,7 @@ final class SshListener implements Closeable {
     server.setCompressionFactories(List.of(BuiltinCompressions.none));
     CoreModuleProperties.SERVER_IDENTIFICATION.set(server, "Legate");
     CoreModuleProperties.TCP_NODELAY.set(server, true);
+    server.setSessionFactory(new QuickAckSessionFactory(server));
     CoreModuleProperties.SOCKET_BACKLOG.set(server, config.maxConnections());
     CoreModuleProperties.NIO_WORKERS.set(
         server, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_IO_THREADS));
