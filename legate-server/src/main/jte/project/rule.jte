@@ -18,6 +18,7 @@
     <div class="stack tight">
       <label class="field">Required approvals <input type="number" name="required_approvals" min="0" value="${rule.getRequiredApprovals()}" required></label>
       <label class="choice"><input type="checkbox" name="require_code_owners" checked="${rule.getRequireCodeOwners()}">Require approval from CODEOWNERS</label>
+      <label class="choice"><input type="checkbox" name="allow_contributor_approvals" checked="${rule.getAllowContributorApprovals()}">Count approvals from users who pushed code to the review</label>
     </div>
     <label class="field">Required statuses <textarea name="required_statuses" placeholder="One context on each line">${String.join("\n", rule.getRequiredStatusesList())}</textarea></label>
   </div>

@@ -7,6 +7,7 @@ import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.Refs;
@@ -41,6 +42,11 @@ final class MergeHandler {
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getNewTargetId());
     writer.commit();
+    BranchReviews.advance(
+        context,
+        review.getTargetBranch(),
+        merge.getNewTargetId(),
+        ReviewUpload.getDefaultInstance());
     if (merge.getDeleteSourceBranch() && isSourceDeletable(view, review)) {
       Refs.update(context, Reviews.getSourceRef(review), Reviews.getHeadId(review), "");
       BranchReviews.detachAll(context, review.getSourceBranch());

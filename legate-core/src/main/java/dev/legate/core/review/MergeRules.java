@@ -33,6 +33,8 @@ public final class MergeRules {
         .setRequiredApprovals(
             rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0))
         .setRequireCodeOwners(rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
+        .setAllowContributorApprovals(
+            rules.stream().allMatch(ProtectionRule::getAllowContributorApprovals))
         .addAllRequiredStatuses(
             rules.stream()
                 .flatMap(rule -> rule.getRequiredStatusesList().stream())

@@ -93,6 +93,7 @@ final class AuditEvents {
           .put("pattern", rule.getPattern())
           .put("required_approvals", rule.getRequiredApprovals())
           .put("require_code_owners", rule.getRequireCodeOwners())
+          .put("allow_contributor_approvals", rule.getAllowContributorApprovals())
           .putPOJO("required_statuses", List.copyOf(rule.getRequiredStatusesList()));
     }
     return event;

@@ -29,6 +29,8 @@ public record MergeCheck(
     CARRIED_OVER,
     /** An approval of a different change. */
     OUTDATED,
+    /** An approval from a user who pushed code that the current revision contains. */
+    CONTRIBUTOR,
     /** The voter lacks write permission. */
     NOT_AUTHORIZED;
 

@@ -7,6 +7,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
@@ -31,12 +32,14 @@ final class VoteCounter {
 
   private final ReviewUsers users;
   private final RevisionRanges ranges;
+  private final Contributions contributions;
   private final Cache<RangePair, Boolean> trivialRebases =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
   VoteCounter(ReviewUsers users, RevisionRanges ranges) {
     this.users = users;
     this.ranges = ranges;
+    this.contributions = new Contributions(ranges);
   }
 
   List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
@@ -53,8 +56,15 @@ final class VoteCounter {
     if (!users.hasPermission(project, vote.getUser().getId(), Permission.WRITE)) {
       return Validity.NOT_AUTHORIZED;
     }
+    if (vote.getVerdict() != Verdict.APPROVE) {
+      return Validity.CURRENT;
+    }
+    if (!MergeRules.getEffectiveRule(snapshot.project(), review).getAllowContributorApprovals()
+        && contributions.isContributor(snapshot, review, vote.getUser())) {
+      return Validity.CONTRIBUTOR;
+    }
     Revision current = review.getCurrentRevision();
-    if (vote.getVerdict() != Verdict.APPROVE || vote.getRevision() == current.getNumber()) {
+    if (vote.getRevision() == current.getNumber()) {
       return Validity.CURRENT;
     }
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());

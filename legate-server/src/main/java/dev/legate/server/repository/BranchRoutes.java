@@ -44,7 +44,8 @@ final class BranchRoutes {
   private record RequiredReviews(
       @Nullable Integer requiredApprovingReviewCount,
       boolean requireCodeOwnerReviews,
-      boolean requireLastPushApproval) {}
+      boolean requireLastPushApproval,
+      boolean allowContributorApprovals) {}
 
   private record ProtectionBody(
       @Nullable RequiredStatuses requiredStatusChecks,
@@ -73,9 +74,10 @@ final class BranchRoutes {
               Map.entry("required_signatures", requiredSignatures),
               Map.entry("strict", requiredStatusChecks != null && requiredStatusChecks.strict()),
               Map.entry(
-                  "require_last_push_approval",
+                  "require_last_push_approval with allow_contributor_approvals",
                   requiredPullRequestReviews != null
-                      && requiredPullRequestReviews.requireLastPushApproval()))
+                      && requiredPullRequestReviews.requireLastPushApproval()
+                      && requiredPullRequestReviews.allowContributorApprovals()))
           .filter(Map.Entry::getValue)
           .map(Map.Entry::getKey)
           .toList();
@@ -154,7 +156,8 @@ final class BranchRoutes {
     RequiredReviews reviews = body.requiredPullRequestReviews();
     if (reviews != null) {
       rule.setRequiredApprovals(requireNonNullElse(reviews.requiredApprovingReviewCount(), 1))
-          .setRequireCodeOwners(reviews.requireCodeOwnerReviews());
+          .setRequireCodeOwners(reviews.requireCodeOwnerReviews())
+          .setAllowContributorApprovals(reviews.allowContributorApprovals());
     }
     protection.putRule(request.access(), rule.build(), request.requestId());
     request.respond(renderProtection(request, rule.getPattern(), List.of(rule.build())));
@@ -211,6 +214,9 @@ final class BranchRoutes {
     json.putObject("required_pull_request_reviews")
         .put("url", url + "/required_pull_request_reviews")
         .put("dismiss_stale_reviews", true)
+        .put(
+            "allow_contributor_approvals",
+            rules.stream().allMatch(ProtectionRule::getAllowContributorApprovals))
         .put(
             "require_code_owner_reviews",
             rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))

@@ -4,6 +4,7 @@ import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -15,6 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only changes that authorized users approved and requested reach a protected branch. */
 class MergeAuthorizationTest {
@@ -45,6 +48,89 @@ class MergeAuthorizationTest {
             .send("PATCH", fixture.formatPullPath(number, ""), Map.of("state", "closed")),
         403,
         "lacks the scope repo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refs/heads/bangalore/work", "refs/for/main"})
+  void approvalDoesNotCountWhileTheReviewContainsTheVotersCode(String ref) {
+    git.run("switch", "--create", "work");
+    String original = git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: I" + "2".repeat(40));
+    int number = fixture.push(replica, "-o", "review.create", "HEAD:" + ref).getFirst();
+    git.commitFile("b.txt", "b\n", "Add b");
+    git.run("reset", "--soft", "HEAD^");
+    git.run("commit", "--amend", "--no-edit");
+    pushAs(fixture.ben, ref);
+    fixture.approveReview(replica, fixture.ben, number);
+    assertRefused(fixture.tryMerge(replica, number, Map.of()), 405, "0 of 1 required approvals");
+
+    // A rebase neither removes Ben's code nor makes Chen a contributor.
+    fixture.advanceMain("fix.txt", "fix\n");
+    git.run("rebase", "main");
+    pushAs(fixture.chen, ref);
+    fixture.approveReview(replica, fixture.chen, number);
+    assertThat(listValidities(number)).containsExactly("contributor", "current");
+
+    fixture.push(replica, original + ":" + ref);
+    fixture.approveReview(replica, fixture.ben, number);
+    fixture.tryMerge(replica, number, Map.of()).requireSuccess();
+  }
+
+  @Test
+  void pushBeforeTheReviewOpenedMakesAContributorUnlessTheRuleAllowsIt() {
+    git.commitFile("a.txt", "a\n", "Add a");
+    pushAs(fixture.ben, "refs/heads/bangalore/work");
+    int number =
+        replica
+            .api(fixture.asha)
+            .post(
+                fixture.project.apiPath("/pulls"),
+                Map.of("title", "Add a", "head", "bangalore/work", "base", "main"))
+            .path("number")
+            .asInt();
+    fixture.approveReview(replica, fixture.ben, number);
+    assertThat(listValidities(number)).containsExactly("contributor");
+
+    fixture.protectMain(
+        Map.of("required_pull_request_reviews", Map.of("allow_contributor_approvals", true)));
+    fixture.tryMerge(replica, number, Map.of()).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suggestionIsTheCodeOfWhoeverAppliesIt(boolean appliedByAuthor) {
+    int number =
+        fixture.openReview(
+            replica,
+            "work",
+            "app.txt",
+            ReviewFixture.replaceLine(ReviewFixture.INITIAL_TEXT, 5, "five"));
+    long commentId = fixture.commentOnLine(replica, number, 5, "```suggestion\nFive\n```");
+    replica
+        .api(appliedByAuthor ? fixture.asha : fixture.ben)
+        .post(
+            fixture.formatReviewPath(number, "/suggestions"),
+            Map.of("comment_ids", List.of(commentId)));
+    fixture.approveReview(replica, fixture.ben, number);
+
+    assertThat(listValidities(number)).containsExactly(appliedByAuthor ? "current" : "contributor");
+  }
+
+  @Test
+  void mergeIntoTheSourceBranchAddsARevisionByTheMerger() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    git.run("switch", "--create", "bangalore/child");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int child =
+        fixture
+            .push(replica, "-o", "review.create", "-o", "review.target=bangalore/parent", "HEAD")
+            .getFirst();
+
+    JsonNode merge = fixture.tryMerge(replica, child, Map.of()).requireSuccess().json();
+    fixture.approveReview(replica, fixture.ben, parent);
+
+    assertThat(replica.api(fixture.asha).get(fixture.formatPullPath(parent, "")).at("/head/sha"))
+        .isEqualTo(merge.path("sha"));
+    assertThat(listValidities(parent)).containsExactly("contributor");
   }
 
   @Test
@@ -120,5 +206,13 @@ class MergeAuthorizationTest {
             .post("/api/v3/authorizations", Map.of("scopes", List.of("read:repo")))
             .path("token")
             .asText());
+  }
+
+  private void pushAs(TestUser user, String ref) {
+    git.run("push", "--force", replica.remoteUrl(user, fixture.project), "HEAD:" + ref);
+  }
+
+  private List<String> listValidities(int number) {
+    return ReviewFixture.listValues(fixture.getReview(number, "").path("votes"), "/validity");
   }
 }

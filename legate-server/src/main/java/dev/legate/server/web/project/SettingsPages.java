@@ -118,6 +118,7 @@ public final class SettingsPages {
             .setPattern(form.getTrimmed("pattern"))
             .setRequiredApprovals(form.getInt("required_approvals"))
             .setRequireCodeOwners(form.has("require_code_owners"))
+            .setAllowContributorApprovals(form.has("allow_contributor_approvals"))
             .addAllRequiredStatuses(form.getLines("required_statuses"))
             .build();
     protection.putRule(request.access(), rule, request.requestId());

@@ -1,0 +1,161 @@
+package dev.legate.server.merge;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.RefView;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether a user pushed code that a review contains. It relies on the authenticated
+ * pusher, because a client can put any author and committer in a commit.
+ */
+final class Contributions {
+  private static final int CACHE_SIZE = 20_000;
+  private static final int HISTORY_PAGE_SIZE = 256;
+
+  private record CacheKey(long projectId, int number, Revision revision, long userId) {}
+
+  /** The review's change before and after one push. {@code before} is null for the first. */
+  private record Upload(@Nullable Revision before, Revision after) {}
+
+  private final RevisionRanges ranges;
+  private final Cache<CacheKey, Boolean> cache =
+      Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
+
+  Contributions(RevisionRanges ranges) {
+    this.ranges = ranges;
+  }
+
+  boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
+      throws IOException {
+    // Code on such a branch has had its own review, and a whole team has merged into it.
+    if (Reviews.followsBranch(review)
+        && snapshot.project().listProtectionRules(Reviews.getSourceRef(review)).stream()
+            .anyMatch(
+                rule -> rule.getRequiredApprovals() > 0 && !rule.getAllowContributorApprovals())) {
+      return false;
+    }
+    CacheKey key =
+        new CacheKey(
+            snapshot.project().projectId(),
+            review.getNumber(),
+            review.getCurrentRevision(),
+            user.getId());
+    Boolean contributor = cache.getIfPresent(key);
+    if (contributor == null) {
+      contributor = hasRemainingEdits(snapshot, review, user);
+      cache.put(key, contributor);
+    }
+    return contributor;
+  }
+
+  private boolean hasRemainingEdits(ReviewSnapshot snapshot, Review review, ReviewUser user)
+      throws IOException {
+    for (Upload upload :
+        Iterables.concat(
+            listRevisionUploads(snapshot.reviews(), review, user),
+            listBranchUploads(snapshot.project().refs(), review, user))) {
+      if (containsEdits(snapshot, review.getCurrentRevision(), upload)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Upload> listRevisionUploads(
+      ReviewView reviews, Review review, ReviewUser user) {
+    if (Reviews.followsBranch(review)) {
+      return List.of();
+    }
+    List<Revision> revisions = reviews.listRevisions(review.getNumber());
+    return IntStream.range(1, revisions.size())
+        .filter(index -> revisions.get(index).getUploader().getId() == user.getId())
+        .mapToObj(index -> new Upload(revisions.get(index - 1), revisions.get(index)))
+        .toList();
+  }
+
+  /** Reads the ref history, which also has the pushes made while no review was open. */
+  private static List<Upload> listBranchUploads(RefView refs, Review review, ReviewUser user) {
+    if (review.getSourceBranch().isEmpty()) {
+      return List.of();
+    }
+    String ref = Reviews.getSourceRef(review);
+    return Stream.iterate(
+            refs.getState(ref).getVersion(), last -> last > 0, last -> last - HISTORY_PAGE_SIZE)
+        .flatMap(last -> {
+          int count = (int) Math.min(last, HISTORY_PAGE_SIZE);
+          return refs.listHistory(ref, last - count + 1, count).reversed().stream();
+        })
+        .dropWhile(entry -> !entry.getNewId().equals(Reviews.getHeadId(review)))
+        .takeWhile(entry -> !entry.getNewId().isEmpty())
+        .filter(entry -> entry.getUser().equals(user.getLogin()))
+        .map(entry ->
+            new Upload(
+                entry.getOldId().isEmpty() ? null : toRevision(entry.getOldId()),
+                toRevision(entry.getNewId())))
+        .toList();
+  }
+
+  /**
+   * Returns whether reverting the edits of {@code upload} would alter {@code current}. The edits
+   * are what the upload changed beyond a rebase without conflicts.
+   */
+  private boolean containsEdits(ReviewSnapshot snapshot, Revision current, Upload upload)
+      throws IOException {
+    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
+        ObjectReader reader = scratch.newReader();
+        RevWalk walk = new RevWalk(reader)) {
+      CommitRange after = getRange(reader, upload.after(), current);
+      ObjectId unedited = after.base();
+      if (unedited == null) {
+        return true;
+      }
+      if (unedited.equals(after.head())) {
+        // The target already has the whole upload.
+        return false;
+      }
+      TreeMerger merger = new TreeMerger(reader, scratch.inserter());
+      if (upload.before() != null) {
+        CommitRange before = getRange(reader, upload.before(), current);
+        if (before.base() == null) {
+          return true;
+        }
+        unedited = merger.applyChange(before.base(), before.head(), unedited);
+      }
+      ObjectId currentTree = walk.parseTree(ObjectId.fromString(current.getHeadId()));
+      return !merger.applyChange(after.head(), unedited, currentTree).equals(currentTree);
+    } catch (MergeConflictException | MissingObjectException e) {
+      // The user resolved a conflict, later edits overlap the user's, or a commit was pruned.
+      return true;
+    }
+  }
+
+  /** Uses the current target, so that a rebase onto another branch counts as adding its code. */
+  private CommitRange getRange(ObjectReader reader, Revision revision, Revision current)
+      throws IOException {
+    return ranges.getRange(
+        reader, revision.toBuilder().setTargetTipId(current.getTargetTipId()).build());
+  }
+
+  private static Revision toRevision(String headId) {
+    return Revision.newBuilder().setHeadId(headId).build();
+  }
+}
