@@ -41,7 +41,7 @@ final class ProjectHandler {
     Project previous = catalog.requireProject(update.getId());
     Project.Builder project = previous.toBuilder();
     if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
-      project.setOwnerId(update.getOwnerId());
+      project.setOwnerId(update.getOwnerId()).setTransferVersion(catalog.getVersion() + 1);
       removeTeamGrants(previous);
       grantAdminToActor(previous.getId(), update.getOwnerId());
     }

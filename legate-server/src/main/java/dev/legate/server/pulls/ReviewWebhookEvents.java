@@ -85,7 +85,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
         .map(payload ->
             new WebhookEvent(
                 "pull_request",
-                payload.put("number", review.getNumber()).set("pull_request", pull)))
+                payload.put("number", review.getNumber()).<ObjectNode>set("pull_request", pull)))
         .toList();
   }
 
@@ -142,7 +142,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
           createAction(comment.hasEdited() ? "edited" : "submitted").set("review", rendered);
       return new WebhookEvent(
           "pull_request_review",
-          payload.set("pull_request", new PullJson(context).renderSummary(review)));
+          payload.<ObjectNode>set("pull_request", new PullJson(context).renderSummary(review)));
     }
     String changeAction = comment.getDeleted() ? "deleted" : "edited";
     ObjectNode payload =
@@ -150,11 +150,12 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
     if (comment.getKind() == Comment.Kind.INLINE) {
       return new WebhookEvent(
           "pull_request_review_comment",
-          payload.set("pull_request", new PullJson(context).renderSummary(review)));
+          payload.<ObjectNode>set("pull_request", new PullJson(context).renderSummary(review)));
     }
     ReviewActivity activity = context.reviews().getActivity(review.getNumber());
     return new WebhookEvent(
-        "issue_comment", payload.set("issue", context.links().renderIssue(review, activity)));
+        "issue_comment",
+        payload.<ObjectNode>set("issue", context.links().renderIssue(review, activity)));
   }
 
   private static WebhookEvent describeStatus(RenderContext context, CommitStatus status)

@@ -2,18 +2,20 @@ package dev.legate.server.webhook;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Actor;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.LogView;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.Json;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
@@ -22,27 +24,32 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Turns the records behind a hook's cursor into deliveries. */
 final class EventEnqueuer {
-  private static final Logger logger = LoggerFactory.getLogger(EventEnqueuer.class);
 
   private static final int MAX_RECORDS_PER_BATCH = 256;
-  private static final int MAX_REFS_PER_RECORD = 500;
+
   private static final int BATCH_BYTES = 512 << 10;
   private static final int MAX_PAYLOAD_BYTES = 3 << 20;
+  private static final int TRUNCATED_TEXT_LENGTH = 1024;
 
   private final SiteCluster cluster;
   private final Catalog catalog;
+  private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
   private final Clock clock;
 
   EventEnqueuer(
-      SiteCluster cluster, Catalog catalog, List<WebhookEvent.Source> sources, Clock clock) {
+      SiteCluster cluster,
+      Catalog catalog,
+      HookStore hooks,
+      List<WebhookEvent.Source> sources,
+      Clock clock) {
     this.cluster = cluster;
     this.catalog = catalog;
+    this.hooks = hooks;
     this.sources = sources;
     this.clock = clock;
   }
@@ -55,10 +62,14 @@ final class EventEnqueuer {
         return false;
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
-      if (cursor.getActivatedAtMillis() != hook.getActivatedAtMillis()) {
+      if (cursor.getActivatedAtMillis() == 0) {
+        // A deleted hook has no cursor either, and this node's copy of the hooks may be stale.
+        if (!hooks.isActive(hook)) {
+          return false;
+        }
         cursor
             .setActivatedAtMillis(hook.getActivatedAtMillis())
-            .setLogPosition(findStartPosition(handle.view(), hook))
+            .setLogPosition(findStartPosition(handle.view().log(), project))
             .clearEventIndex();
       }
       long trimmedPosition = handle.view().log().state().getTrimmedPosition();
@@ -75,9 +86,10 @@ final class EventEnqueuer {
   }
 
   /** Completes {@code event} with the fields that all events share. */
-  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event) {
+  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event)
+      throws IOException {
     GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
-    ObjectNode payload = event.payload();
+    ObjectNode payload = event.payload().render();
     payload.set(
         "repository",
         json.renderRepository(project, catalog.view().requireAccount(project.getOwnerId())));
@@ -93,7 +105,30 @@ final class EventEnqueuer {
             .setAction(payload.path("action").asText())
             .setCreatedAtMillis(clock.millis())
             .build();
-    return new DeliveryQueue.Entry(delivery, ByteString.copyFromUtf8(payload.toString()));
+    return new DeliveryQueue.Entry(delivery, encodePayload(payload));
+  }
+
+  /** Shortens a payload that would not fit in one command, keeping its refs and IDs. */
+  private static ByteString encodePayload(ObjectNode payload) {
+    ByteString encoded = ByteString.copyFromUtf8(payload.toString());
+    if (encoded.size() <= MAX_PAYLOAD_BYTES) {
+      return encoded;
+    }
+    if (payload.has("commits")) {
+      payload.putArray("commits");
+    }
+    return ByteString.copyFromUtf8(truncateTexts(payload.put("truncated", true)).toString());
+  }
+
+  private static JsonNode truncateTexts(JsonNode node) {
+    if (node.isTextual()) {
+      return TextNode.valueOf(Ascii.truncate(node.asText(), TRUNCATED_TEXT_LENGTH, "..."));
+    }
+    if (node.isArray()) {
+      return Json.array().addAll(node.valueStream().map(EventEnqueuer::truncateTexts).toList());
+    }
+    node.properties().forEach(field -> field.setValue(truncateTexts(field.getValue())));
+    return node;
   }
 
   /** Advances {@code cursor} past the returned entries, which may be in the middle of a record. */
@@ -116,16 +151,8 @@ final class EventEnqueuer {
         WebhookEvent event = events.get(index);
         if (hook.getEventsList().contains(event.name()) || hook.getEventsList().contains("*")) {
           DeliveryQueue.Entry entry = createEntry(project, hook, record.getActor(), event);
-          if (entry.payload().size() > MAX_PAYLOAD_BYTES) {
-            logger.warn(
-                "Dropped an oversized event: hookId={}, event={}, bytes={}",
-                hook.getId(),
-                event.name(),
-                entry.payload().size());
-          } else {
-            entries.add(entry);
-            batchBytes += entry.payload().size();
-          }
+          entries.add(entry);
+          batchBytes += entry.payload().size();
         }
       }
       cursor.setLogPosition(cursor.getLogPosition() + 1).clearEventIndex();
@@ -137,33 +164,27 @@ final class EventEnqueuer {
       Project project, Webhook hook, ProjectHandle handle, ProjectRecord record)
       throws IOException {
     List<WebhookEvent> events = new ArrayList<>();
-    // An import or a mirror push must not start thousands of builds. GitHub has the same rule.
-    if (record.getChangesList().stream().filter(Change::hasRef).count() <= MAX_REFS_PER_RECORD) {
-      for (WebhookEvent.Source source : sources) {
-        events.addAll(
-            source.createEvents(
-                new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl()), project, handle, record));
-      }
+
+    for (WebhookEvent.Source source : sources) {
+      events.addAll(
+          source.createEvents(
+              new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl()), project, handle, record));
     }
     return events;
   }
 
-  /**
-   * Returns the position before the first record written since the hook's activation. Records of
-   * other sites arrive late, so only an older record of this site ends the search.
-   */
-  private static long findStartPosition(ProjectView view, Webhook hook) {
-    long startPosition = view.log().state().getPosition();
-    for (long position = startPosition;
-        position > view.log().state().getTrimmedPosition();
-        position--) {
-      ProjectRecord record = view.log().find(position).orElseThrow().record();
-      if (record.getTimeMillis() >= hook.getActivatedAtMillis()) {
-        startPosition = position - 1;
-      } else if (record.getOrigin().equals(view.site())) {
-        break;
-      }
-    }
-    return startPosition;
+  /** Returns the position at which a project joined an organization that already had the hook. */
+  private static long findStartPosition(LogView log, Project project) {
+    AtomicLong position = new AtomicLong();
+    log.scan(
+        1,
+        logged -> {
+          if (logged.record().getCatalogVersion() >= project.getTransferVersion()) {
+            return false;
+          }
+          position.set(logged.position());
+          return true;
+        });
+    return position.get();
   }
 }

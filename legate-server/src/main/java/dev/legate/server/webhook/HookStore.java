@@ -46,32 +46,43 @@ final class HookStore {
     return readHooks(catalog.local(), KEY_PREFIX).stream()
         .map(Webhook::getTargetId)
         .distinct()
-        .flatMap(id ->
-            view.findAccount(id)
-                .map(owner -> view.streamProjects(owner.getLogin()))
-                .orElseGet(() -> view.findProject(id).stream()));
+        .flatMap(id -> streamProjects(view, id));
   }
 
-  /** Stores a new hook under an ID of 31 bits that no other site or incarnation can issue. */
-  Webhook insertHook(Webhook.Builder hook, SiteState site) {
+  /** Streams the projects of the organization {@code targetId}, or the project with that ID. */
+  static Stream<Project> streamProjects(CatalogView view, long targetId) {
+    return view.findAccount(targetId)
+        .map(owner -> view.streamProjects(owner.getLogin()))
+        .orElseGet(() -> view.findProject(targetId).stream());
+  }
+
+  /** Returns whether {@code hook} is active, with all acknowledged changes. */
+  boolean isActive(Webhook hook) {
+    return listHooks(hook.getTargetId()).stream()
+        .anyMatch(current -> current.getId() == hook.getId() && current.getActive());
+  }
+
+  /** Returns an ID of 31 bits that no other site or incarnation can issue. */
+  int allocateId(SiteState site) {
     int idPrefix = ((site.getIndex() << INCARNATION_BITS) | site.getIncarnation()) << COUNTER_BITS;
     for (int attempt = 1; ; attempt++) {
       long counter = LocalEntries.readCounter(catalog.syncLocal(), COUNTER_KEY);
       if (counter + 1 == 1 << COUNTER_BITS) {
         throw new RefusedException(Code.INVALID, "this site has used all of its webhook IDs");
       }
-      Webhook created = hook.setId(idPrefix + (int) counter + 1).build();
       try {
-        catalog.writeLocal(
-            List.of(LocalEntries.incrementCounter(COUNTER_KEY, counter), putHook(created).build()));
-        catalog.syncAllNodes();
-        return created;
+        catalog.writeLocal(List.of(LocalEntries.incrementCounter(COUNTER_KEY, counter)));
+        return idPrefix + (int) counter + 1;
       } catch (RefusedException e) {
         if (e.getCode() != Code.CONFLICT || attempt == MAX_INSERT_ATTEMPTS) {
           throw e;
         }
       }
     }
+  }
+
+  void insertHook(Webhook hook) {
+    replaceHook(Webhook.getDefaultInstance(), hook);
   }
 
   void replaceHook(Webhook previous, Webhook hook) {

@@ -46,7 +46,9 @@ final class RefEvents implements WebhookEvent.Source {
         if (ref.getOldId().isEmpty() || ref.getNewId().isEmpty()) {
           events.add(describeCreationOrDeletion(project, ref));
         }
-        events.add(describePush(json.getHtmlUrl(project), project, handle, record, ref));
+        events.add(
+            new WebhookEvent(
+                "push", () -> renderPush(json.getHtmlUrl(project), project, handle, record, ref)));
       }
     }
     return events;
@@ -63,7 +65,7 @@ final class RefEvents implements WebhookEvent.Source {
             .put("pusher_type", "user"));
   }
 
-  private static WebhookEvent describePush(
+  private static ObjectNode renderPush(
       String htmlUrl, Project project, ProjectHandle handle, ProjectRecord record, RefChange ref)
       throws IOException {
     String before = ref.getOldId().isEmpty() ? ObjectId.zeroId().name() : ref.getOldId();
@@ -97,7 +99,7 @@ final class RefEvents implements WebhookEvent.Source {
         payload.put("forced", true);
       }
     }
-    return new WebhookEvent("push", payload);
+    return payload;
   }
 
   private static void putCommits(

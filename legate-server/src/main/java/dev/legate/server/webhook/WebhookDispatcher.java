@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -34,6 +35,8 @@ final class WebhookDispatcher implements AutoCloseable {
 
   private static final RpcMethod<Int64Value, Empty> WAKE =
       RpcMethod.unary("Webhooks/Wake", Int64Value.getDefaultInstance(), Empty.getDefaultInstance());
+  private static final RpcMethod<Empty, Empty> SWEEP =
+      RpcMethod.unary("Webhooks/Sweep", Empty.getDefaultInstance(), Empty.getDefaultInstance());
   private static final Duration WAKE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_ENQUEUES = 16;
   private static final int MAX_CONCURRENT_SENDS = 256;
@@ -80,9 +83,20 @@ final class WebhookDispatcher implements AutoCloseable {
     });
     cluster.addLeadershipListener((shardId, leader) -> {
       if (leader) {
-        sweepWorkers.signal(new Tenure(shardId, tenureCounts.merge(shardId, 1L, Long::sum)));
+        restartSweeps(shardId);
       }
     });
+    cluster
+        .rpcServer()
+        .register(
+            SWEEP,
+            (_, request) -> {
+              cluster.listShards().stream()
+                  .map(ShardLocation::shardId)
+                  .filter(cluster::isLeader)
+                  .forEach(this::restartSweeps);
+              return request;
+            });
     cluster
         .rpcServer()
         .register(
@@ -108,12 +122,35 @@ final class WebhookDispatcher implements AutoCloseable {
     }
   }
 
+  /** Makes the leaders of a project, or of all shards, resume the queues of an activated hook. */
+  void wakeLeaders(long targetId) {
+    if (catalog.view().findProject(targetId).isPresent()) {
+      wakeLeader(targetId);
+      return;
+    }
+    for (String node :
+        cluster.listShards().stream()
+            .flatMap(shard -> shard.leader().stream())
+            .distinct()
+            .toList()) {
+      try {
+        cluster.getChannel(node, "catalog").call(SWEEP, Empty.getDefaultInstance(), WAKE_TIMEOUT);
+      } catch (RpcException | RefusedException e) {
+        logger.debug("Deliveries wait for the next sweep: node={}", node, e);
+      }
+    }
+  }
+
   @Override
   public void close() {
 
     sweepWorkers.close();
     enqueueWorkers.close();
     sendWorkers.close();
+  }
+
+  private void restartSweeps(int shardId) {
+    sweepWorkers.signal(new Tenure(shardId, tenureCounts.merge(shardId, 1L, Long::sum)));
   }
 
   private Optional<Duration> sweepShard(Tenure tenure) {

@@ -11,7 +11,16 @@ import java.util.List;
 /**
  * One event. {@code payload} lacks the {@code repository} and {@code sender} that all events have.
  */
-public record WebhookEvent(String name, ObjectNode payload) {
+public record WebhookEvent(String name, Payload payload) {
+  public WebhookEvent(String name, ObjectNode payload) {
+    this(name, () -> payload);
+  }
+
+  /** Defers the rendering, because one record can have more events than fit in memory. */
+  public interface Payload {
+    ObjectNode render() throws IOException;
+  }
+
   /** Translates one kind of change into events. */
   public interface Source {
     /** Returns the events of {@code record}, which {@code handle} has applied. */

@@ -26,12 +26,20 @@ public final class WebhookModule implements AutoCloseable {
     AllowList allowList = new AllowList(config.webhookAllowList());
     HookStore hooks = new HookStore(catalog);
     EventEnqueuer enqueuer =
-        new EventEnqueuer(cluster, catalog, List.of(new RefEvents(), reviewEvents), clock);
+        new EventEnqueuer(cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), clock);
     sender = new WebhookSender(allowList, meters, clock);
     dispatcher = new WebhookDispatcher(cluster, catalog, hooks, enqueuer, sender);
     service =
         new WebhookService(
-            cluster, federation, catalog, hooks, allowList, enqueuer, dispatcher, clock);
+            cluster,
+            federation,
+            catalog,
+            hooks,
+            allowList,
+            enqueuer,
+            dispatcher,
+            new QueueUpdater(cluster, catalog),
+            clock);
   }
 
   public WebhookService service() {

@@ -104,7 +104,7 @@ final class WebhookRoutes {
     request.respondNoContent();
   }
 
-  private void sendPing(RequestContext request) {
+  private void sendPing(RequestContext request) throws IOException {
     webhooks.sendPing(request.access(), getHookId(request));
     request.respondNoContent();
   }

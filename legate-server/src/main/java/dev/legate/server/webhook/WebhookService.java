@@ -12,7 +12,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -30,8 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
 public final class WebhookService {
@@ -48,7 +45,6 @@ public final class WebhookService {
           "status",
           "repository");
 
-  private static final Logger logger = LoggerFactory.getLogger(WebhookService.class);
   private static final int MAX_HOOKS_PER_TARGET = 20;
   private static final int MAX_HOOK_BYTES = 8 << 10;
   private static final int MAX_APPEND_ATTEMPTS = 20;
@@ -60,6 +56,7 @@ public final class WebhookService {
   private final AllowList allowList;
   private final EventEnqueuer enqueuer;
   private final WebhookDispatcher dispatcher;
+  private final QueueUpdater queues;
   private final Clock clock;
 
   /** A null component keeps the current value, or selects the default for a new hook. */
@@ -97,6 +94,7 @@ public final class WebhookService {
       AllowList allowList,
       EventEnqueuer enqueuer,
       WebhookDispatcher dispatcher,
+      QueueUpdater queues,
       Clock clock) {
     this.cluster = cluster;
     this.federation = federation;
@@ -105,6 +103,7 @@ public final class WebhookService {
     this.allowList = allowList;
     this.enqueuer = enqueuer;
     this.dispatcher = dispatcher;
+    this.queues = queues;
     this.clock = clock;
   }
 
@@ -151,8 +150,12 @@ public final class WebhookService {
         federation.execute(
             Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
     Webhook created =
-        hooks.insertHook(hook, cluster.syncCatalog().findSite(cluster.site()).orElseThrow());
-    initializeCursor(created);
+        hook.setId(hooks.allocateId(cluster.syncCatalog().findSite(cluster.site()).orElseThrow()))
+            .build();
+    // The cursors come first, so that no clock has to decide which records predate the hook.
+    queues.startQueues(created);
+    hooks.insertHook(created);
+    dispatcher.wakeLeaders(target.id);
     return created;
   }
 
@@ -160,23 +163,27 @@ public final class WebhookService {
     Webhook previous = getHook(target, hookId);
     Webhook.Builder hook = previous.toBuilder();
     applySettings(hook, settings);
-    if (!previous.getActive()) {
-      hook.setActivatedAtMillis(clock.millis());
+    boolean activated = hook.getActive() && !previous.getActive();
+    if (activated) {
+      queues.startQueues(hook.setActivatedAtMillis(clock.millis()).build());
     }
     hooks.replaceHook(previous, hook.build());
-    if (hook.getActive() && !previous.getActive()) {
-      initializeCursor(hook.build());
+    if (activated) {
+      dispatcher.wakeLeaders(target.id);
     }
     return hook.build();
   }
 
   public void deleteHook(Target target, int hookId) {
     Webhook hook = getHook(target, hookId);
-    hooks.deleteHook(hook);
-    if (catalog.view().findProject(target.id).isPresent()) {
-      try (ProjectHandle handle = cluster.readStale(target.id)) {
-        cluster.submit(new DeliveryQueue(handle.view(), hook).deleteAll());
-      }
+    // The hook goes last, so that repeating an interrupted deletion removes the remaining logs.
+    hooks.replaceHook(hook, hook.toBuilder().setActive(false).build());
+    try {
+      queues.deleteQueues(hook);
+      hooks.deleteHook(hook);
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException(
+          "the webhook is inactive, but not yet deleted; repeat the request: " + e.getMessage(), e);
     }
   }
 
@@ -185,7 +192,7 @@ public final class WebhookService {
     return readQueue(access, hookId, DeliveryQueue::listDeliveries);
   }
 
-  public void sendPing(ProjectAccess access, int hookId) {
+  public void sendPing(ProjectAccess access, int hookId) throws IOException {
     WebhookEvent ping =
         new WebhookEvent(
             "ping", Json.object().put("hook_id", hookId).put("zen", "Leases do not expire."));
@@ -213,22 +220,6 @@ public final class WebhookService {
     return readQueue(access, hookId, queue -> queue.findEntry(deliveryId))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
-  }
-
-  /**
-   * Starts a project's hook at the current log position, so that clock skew cannot skip a record.
-   */
-  private void initializeCursor(Webhook hook) {
-    Optional<Project> project = catalog.view().findProject(hook.getTargetId());
-    if (project.isEmpty()) {
-      return;
-    }
-    try {
-      enqueuer.enqueueBatch(project.get(), hook);
-    } catch (IOException | RefusedException | OutcomeUnknownException e) {
-      logger.debug("The leader will initialize the cursor: hookId={}", hook.getId(), e);
-    }
-    dispatcher.wakeLeader(hook.getTargetId());
   }
 
   private void appendEntry(ProjectAccess access, int hookId, DeliveryQueue.Entry entry) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.kohsuke.github.GHEventPayload;
 import org.kohsuke.github.GitHub;
 
@@ -24,6 +25,7 @@ final class WebhookReceiver implements AutoCloseable {
   private final HttpServer server;
   private final List<Received> received = new CopyOnWriteArrayList<>();
   private volatile int responseStatus = 200;
+  private volatile Consumer<Received> listener = _ -> {};
 
   record Received(Headers headers, String body, int responseStatus) {
     String getGuid() {
@@ -55,6 +57,11 @@ final class WebhookReceiver implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/github-webhook/";
   }
 
+  /** Sets an action that runs on each delivery before it is answered. */
+  void setListener(Consumer<Received> listener) {
+    this.listener = listener;
+  }
+
   void setResponseStatus(int status) {
     responseStatus = status;
   }
@@ -81,11 +88,13 @@ final class WebhookReceiver implements AutoCloseable {
   private void receive(HttpExchange exchange) throws IOException {
     try (exchange) {
       int status = responseStatus;
-      received.add(
+      Received delivery =
           new Received(
               exchange.getRequestHeaders(),
               new String(exchange.getRequestBody().readAllBytes(), UTF_8),
-              status));
+              status);
+      listener.accept(delivery);
+      received.add(delivery);
       exchange.sendResponseHeaders(status, -1);
     }
   }

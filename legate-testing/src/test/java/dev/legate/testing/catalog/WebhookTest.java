@@ -9,18 +9,23 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver.Received;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +58,8 @@ class WebhookTest {
   }
 
   @Test
-  void firesAtEachSiteWhenThatSiteHasAppliedTheRecord() throws Exception {
+  void firesAtEachSiteWhenThatSiteHasAppliedTheRecord(@TempDir Path buildDirectory)
+      throws Exception {
     try (WebhookReceiver primaryReceiver = new WebhookReceiver()) {
       createHook(cluster.primary().api(owner), primaryReceiver, "push");
       cluster.cutLinkAndAwaitDetection();
@@ -84,8 +90,21 @@ class WebhookTest {
           .isEqualTo(computeSignature(deliveries.get(1).body()));
       assertThat(primaryReceiver.awaitDeliveries(200, 0)).isEmpty();
 
+      // As a CI server does, fetch the commit from the URL in the payload before answering.
+      StockGit build = StockGit.init(buildDirectory, "unused");
+      CompletableFuture<ProcessResult> firstFetch = new CompletableFuture<>();
+      primaryReceiver.setListener(delivery -> {
+        GHEventPayload.Push event = delivery.parseAs(GHEventPayload.Push.class);
+        String url =
+            event
+                .getRepository()
+                .getHttpTransportUrl()
+                .replace("://", "://ci:" + owner.token() + "@");
+        firstFetch.complete(build.tryRun("fetch", url, event.getHead()));
+      });
       cluster.healLink();
       assertThat(listHeads(primaryReceiver.awaitDeliveries(200, 1))).containsExactly(commitId);
+      firstFetch.join().requireSuccess();
     }
   }
 
@@ -168,6 +187,75 @@ class WebhookTest {
     assertThat(receiver.awaitDeliveries(200, 2))
         .map(Received::getEvent)
         .containsExactly("repository", "push");
+  }
+
+  @Test
+  void organizationHookStartsAtItsCreationOrAtTheTransferOfAProject() {
+    String organization = "org-" + owner.login();
+    TestProject existing = new TestProject(organization, "service");
+    cluster
+        .replica()
+        .api(cluster.admin())
+        .post("/api/v3/admin/organizations", Map.of("login", organization, "admin", owner.login()));
+    replica.post("/api/v3/orgs/" + organization + "/repos", Map.of("name", existing.name()));
+    git.run("push", cluster.replica().remoteUrl(owner, existing), "main");
+    String hooks = "/api/v3/orgs/" + organization + "/hooks";
+    JsonNode hook = replica.post(hooks, Map.of("config", Map.of("url", receiver.getUrl())));
+
+    String firstId = git.commitFile("a.txt", "a", "Add a");
+    git.run("push", "origin", "main");
+    git.run("push", cluster.replica().remoteUrl(owner, existing), "main");
+    assertThat(listHeads(receiver.awaitDeliveries(200, 1))).containsExactly(firstId);
+
+    replica.post(project.apiPath("/transfer"), Map.of("new_owner", organization));
+    String secondId = git.commitFile("b.txt", "b", "Add b");
+    git.run(
+        "push",
+        cluster.replica().remoteUrl(owner, new TestProject(organization, project.name())),
+        "main");
+    assertThat(listHeads(receiver.awaitDeliveries(200, 2))).containsExactly(firstId, secondId);
+
+    replica.delete(hooks + "/" + hook.path("id"));
+    assertThat(replica.get(hooks)).isEmpty();
+  }
+
+  @Test
+  void reportsEveryRefOfALargePush() {
+    createHook(replica, receiver, "push");
+    List<String> refs =
+        IntStream.range(0, 501).mapToObj(index -> "refs/heads/bangalore/" + index).toList();
+
+    git.run(
+        Stream.concat(
+                Stream.of("push", "--atomic", "origin"), refs.stream().map(ref -> "HEAD:" + ref))
+            .toArray(String[]::new));
+
+    assertThat(receiver.awaitDeliveries(200, refs.size()))
+        .map(delivery -> delivery.parseAs(GHEventPayload.Push.class).getRef())
+        .containsExactlyInAnyOrderElementsOf(refs);
+  }
+
+  @Test
+  void truncatesOversizedEvent() throws IOException {
+    createHook(replica, receiver, "push");
+    String identity = "a".repeat(1 << 20) + " <a@example.com> 1700000000 +0000";
+    Path file =
+        Files.writeString(
+            git.directory().resolve("commit"),
+            "tree %s\nparent %s\nauthor %s\ncommitter %s\n\nLong names\n"
+                .formatted(
+                    git.resolveRevision("HEAD^{tree}"),
+                    git.resolveRevision("HEAD"),
+                    identity,
+                    identity));
+    String commitId =
+        git.run("hash-object", "-w", "-t", "commit", file.toString()).stdout().strip();
+
+    git.run("push", "origin", commitId + ":refs/heads/bangalore/long");
+
+    List<Received> deliveries = receiver.awaitDeliveries(200, 1);
+    assertThat(listHeads(deliveries)).containsExactly(commitId);
+    assertThat(deliveries.getFirst().body()).contains("\"truncated\":true");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.legate.server.webhook.WebhookService.Settings;
 import dev.legate.server.webhook.WebhookService.Target;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import java.io.IOException;
 import java.util.Map;
 
 /** A project's webhooks at this site, with their deliveries. */
@@ -71,7 +72,7 @@ public final class WebhookPages {
     pages.redirect(request, getSettingsUrl(request, "/hooks"));
   }
 
-  private void sendPing(RequestContext request) {
+  private void sendPing(RequestContext request) throws IOException {
     webhooks.sendPing(request.access(), getHookId(request));
     redirectToHook(request, getHookId(request));
   }
