@@ -85,6 +85,11 @@ public final class LogView {
 
   /** Returns the result of the command that wrote a record under {@code requestId}, at any site. */
   public Optional<CommandResult> findResult(String requestId) {
+    return findRecord(requestId).map(ProjectRecord::getResult);
+  }
+
+  /** Returns the record that was written under {@code requestId}, at any site. */
+  public Optional<ProjectRecord> findRecord(String requestId) {
     return requestId.isEmpty()
         ? Optional.empty()
         : tables
@@ -93,8 +98,7 @@ public final class LogView {
             .flatMap(logged ->
                 EarlyRecords.flatten(logged.record())
                     .filter(record -> record.getRequestId().equals(requestId))
-                    .findFirst())
-            .map(ProjectRecord::getResult);
+                    .findFirst());
   }
 
   /** Visits the entries from {@code firstPosition} on, until the visitor returns false. */

@@ -3,6 +3,7 @@ package dev.legate.server.auth;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.Optional;
@@ -36,6 +37,25 @@ public final class Authorizer {
             .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "Repository not found"));
     access.require(required);
     return access;
+  }
+
+  /**
+   * Resolves the project that an earlier request with {@code requestId} changed. After a rename, a
+   * transfer or a deletion, the name in the repeated request is unused or belongs to another
+   * project.
+   *
+   * @param includeDeleted whether a deleted project confers the permissions that it had before
+   */
+  public Optional<ProjectAccess> findRepeatedAccess(
+      Principal principal, String requestId, boolean includeDeleted) {
+    return catalog
+        .findEarlierChange(requestId, CatalogChange.EntityCase.PROJECT)
+        .flatMap(change -> catalog.view().findProject(change.getProject().getId()))
+        .map(project ->
+            includeDeleted && project.getLifecycle() == Project.Lifecycle.DELETED
+                ? project.toBuilder().setLifecycle(Project.Lifecycle.DELETING).build()
+                : project)
+        .flatMap(project -> findAccess(catalog.view(), principal, project));
   }
 
   /** Returns the access of a principal that can read the project, from this node's copy. */

@@ -13,7 +13,9 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
@@ -98,6 +100,16 @@ public final class Catalog {
       syncAllNodes();
     }
     return createdId;
+  }
+
+  /** Returns the first change of {@code kind} that an earlier request with this ID made. */
+  public Optional<CatalogChange> findEarlierChange(
+      String requestId, CatalogChange.EntityCase kind) {
+    return cluster.syncCatalog().log().findRecord(requestId).stream()
+        .flatMap(record -> record.getChangesList().stream())
+        .map(Change::getCatalog)
+        .filter(change -> change.getEntityCase() == kind)
+        .findFirst();
   }
 
   /** Returns the site-local data in this node's copy. */

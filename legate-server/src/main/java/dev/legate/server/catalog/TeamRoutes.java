@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateTeam;
@@ -103,11 +104,17 @@ final class TeamRoutes {
         request,
         200,
         organizations.updateTeam(
-            request.principal(), getTeam(request), update, request.requestId()));
+            request.principal(),
+            findRepeatedTeam(request).orElseGet(() -> getTeam(request)),
+            update,
+            request.requestId()));
   }
 
   private void deleteTeam(RequestContext request) {
-    organizations.deleteTeam(request.principal(), getTeam(request), request.requestId());
+    organizations.deleteTeam(
+        request.principal(),
+        findRepeatedTeam(request).orElseGet(() -> getTeam(request)),
+        request.requestId());
     request.respondNoContent();
   }
 
@@ -186,6 +193,13 @@ final class TeamRoutes {
         .setTeamId(team.getId())
         .setUserId(catalog.view().requireUser(request.pathParam("username")).getId())
         .build();
+  }
+
+  /** Returns the team that an earlier attempt of the request renamed or deleted. */
+  private Optional<Team> findRepeatedTeam(RequestContext request) {
+    return catalog
+        .findEarlierChange(request.requestId(), CatalogChange.EntityCase.TEAM)
+        .map(CatalogChange::getTeam);
   }
 
   private Team getTeam(RequestContext request) {

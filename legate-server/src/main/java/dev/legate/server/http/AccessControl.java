@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.SessionService;
 import java.security.MessageDigest;
+import java.util.Optional;
 
 /** Establishes the caller of a request and enforces its route's {@link AccessRule}. */
 public final class AccessControl {
@@ -40,11 +42,13 @@ public final class AccessControl {
       case SITE_ADMIN -> request.principal().requireSiteAdmin();
       case PROJECT, PROJECT_METADATA ->
           request.setAccess(
-              authorizer.authorize(
-                  request.principal(),
-                  request.pathParam("owner"),
-                  request.pathParam("repo"),
-                  route.rule().permission()));
+              findRepeatedAccess(route, request)
+                  .orElseGet(() ->
+                      authorizer.authorize(
+                          request.principal(),
+                          request.pathParam("owner"),
+                          request.pathParam("repo"),
+                          route.rule().permission())));
     }
     if (route.rule().permission() != Permission.NONE) {
       request.setRevalidator(authorizer.createRevalidator(request.access()));
@@ -72,6 +76,20 @@ public final class AccessControl {
         || !MessageDigest.isEqual(token.getBytes(UTF_8), request.csrfToken().getBytes(UTF_8))) {
       throw HttpError.forbidden("The form's CSRF token is missing or stale; reload the page");
     }
+  }
+
+  private Optional<ProjectAccess> findRepeatedAccess(Route route, RequestContext request) {
+    if (route.rule().kind() != AccessRule.Kind.PROJECT_METADATA
+        || !route.isWrite()
+        || request.http().header("Idempotency-Key") == null) {
+      return Optional.empty();
+    }
+    return authorizer
+        .findRepeatedAccess(
+            request.principal(),
+            request.requestId(),
+            request.http().req().getMethod().equals("DELETE"))
+        .filter(access -> access.has(route.rule().permission()));
   }
 
   private void authenticateHeader(RequestContext request) {

@@ -8,7 +8,6 @@ import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.stream.LogView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -26,12 +25,11 @@ final class RefWriter {
 
   /** Returns what an earlier request with the same {@code Idempotency-Key} changed. */
   static Optional<RefChange> findEarlierChange(RepositoryRequest request) {
-    LogView log = request.view().log();
-    return log.findResult(request.context().requestId())
-        .flatMap(result -> log.findIndexEntry(result.getSite(), result.getSequence()))
-        .flatMap(entry -> log.find(entry.getPosition()))
-        .flatMap(
-            logged -> logged.record().getChangesList().stream().filter(Change::hasRef).findFirst())
+    return request
+        .view()
+        .log()
+        .findRecord(request.context().requestId())
+        .flatMap(record -> record.getChangesList().stream().filter(Change::hasRef).findFirst())
         .map(Change::getRef);
   }
 

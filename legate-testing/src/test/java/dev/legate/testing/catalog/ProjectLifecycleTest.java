@@ -93,4 +93,25 @@ class ProjectLifecycleTest {
     assertThat(second).isEqualTo(first);
     assertThat(replica.get(project.apiPath("/commits"))).hasSize(1);
   }
+
+  @Test
+  void answersRepeatedRenameAndDeletionLikeTheFirstRequest() {
+    Map<String, String> headers = Map.of("Idempotency-Key", "once");
+    Map<String, String> rename = Map.of("name", "renamed");
+    String path = project.apiPath("");
+    String newPath = new TestProject(owner.login(), "renamed").apiPath("");
+
+    JsonNode first = replica.send("PATCH", path, rename, headers).requireSuccess().json();
+    assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
+    replica.post("/api/v3/user/repos", Map.of("name", project.name()));
+    assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> primary.send("DELETE", newPath, null, headers).requireSuccess().status() == 204);
+    assertThat(primary.send("DELETE", newPath, null, headers).status()).isEqualTo(204);
+    assertThat(primary.send("DELETE", newPath, null).status()).isEqualTo(404);
+    assertThat(primary.get(path).path("lifecycle").asText()).isEqualTo("active");
+  }
 }
