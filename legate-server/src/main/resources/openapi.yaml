@@ -1016,6 +1016,26 @@ paths:
                   url: {type: string}
                   expires_in: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /users/{username}/suspensions:
+    get:
+      operationId: getSuspensions
+      summary: Ask every site whether it has suspended a user
+      tags: [Accounts]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/username"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  global: {type: boolean}
+                  sites: {type: array, items: {type: string}}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /local-suspensions:
     get:
       operationId: listLocalSuspensions

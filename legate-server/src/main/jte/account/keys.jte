@@ -1,6 +1,8 @@
 @import dev.legate.core.proto.SshKey
 @import dev.legate.server.web.page.Page
 @import java.time.Instant
+@import java.time.LocalDate
+@import java.time.ZoneOffset
 @import java.util.List
 @param Page page
 @param List<SshKey> keys
@@ -10,10 +12,15 @@
       <li>
         <div class="grow">
           <strong>${key.getTitle()}</strong>
-          <div class="muted small"><code>${key.getFingerprint()}</code> · added @template.ui.time(Instant.ofEpochMilli(key.getCreatedAtMillis()))</div>
+          <div class="muted small">
+            <code>${key.getFingerprint()}</code> · added @template.ui.time(Instant.ofEpochMilli(key.getCreatedAtMillis()))
+            @if(key.getExpiresAtMillis() != 0)
+              · valid until ${LocalDate.ofInstant(Instant.ofEpochMilli(key.getExpiresAtMillis()), ZoneOffset.UTC).toString()}
+            @endif
+          </div>
         </div>
         @template.ui.form(page = page, action = "/settings/keys/" + key.getId() + "/delete", disabled = !page.isPrimaryReachable(), content = @`
-          <button class="button small danger" data-confirm="Remove this key?">Remove</button>
+          <button class="button small danger" data-confirm="Remove this key? Sessions, tokens and keys that were created with it end too.">Remove</button>
         `)
       </li>
     @else

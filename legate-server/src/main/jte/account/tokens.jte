@@ -33,7 +33,7 @@
           </div>
         </div>
         @template.ui.form(page = page, action = "/settings/tokens/" + token.getId() + "/delete", disabled = !page.isPrimaryReachable(), content = @`
-          <button class="button small danger" data-confirm="Revoke this token? Sessions that were opened with it end too.">Revoke</button>
+          <button class="button small danger" data-confirm="Revoke this token? Sessions, tokens and SSH keys that were created with it end too.">Revoke</button>
         `)
       </li>
     @else

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
+import dev.legate.cli.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +59,23 @@ public final class UserCommand {
       @Mixin ClientOptions options,
       @Parameters(paramLabel = "LOGIN") String login,
       @Option(names = "--local", description = LOCAL_DESCRIPTION) boolean local) {
-    options.printResult(
-        options.createClient().delete(getSuspensionPath(login, local)), "Unsuspended " + login);
+    RestClient client = options.createClient();
+    client.delete(getSuspensionPath(login, local));
+    JsonNode remaining = client.get("/api/legate/v1/users/" + encode(login) + "/suspensions");
+    List<String> lines = new ArrayList<>();
+    lines.add("Ended the %s suspension of %s".formatted(local ? "local" : "global", login));
+    if (remaining.path("global").asBoolean()) {
+      lines.add("Still suspended globally; run: legate user unsuspend " + login);
+    }
+    for (JsonNode site : remaining.path("sites")) {
+      lines.add(
+          "Still suspended at %s; run there: legate user unsuspend --local %s"
+              .formatted(site.asText(), login));
+    }
+    for (JsonNode site : remaining.path("unreachable_sites")) {
+      lines.add("%s is unreachable and may have a local suspension".formatted(site.asText()));
+    }
+    options.printResult(remaining, String.join(System.lineSeparator(), lines));
   }
 
   @Command(name = "promote", description = "Make a user an administrator of the installation.")
@@ -104,6 +121,8 @@ public final class UserCommand {
         options
             .createClient()
             .post(path, Map.of("scopes", scopes, "note", note, "expires_at", expiresAt));
+    // The server shortens the lifetime to that of the calling token.
+    options.getErr().println("The token expires at " + token.path("expires_at").asText());
     options.printResult(token, token.path("token").asText());
   }
 
@@ -117,7 +136,9 @@ public final class UserCommand {
         Column.of("NOTE", "/note"));
   }
 
-  @Command(name = "delete-token", description = "Revoke one of your access tokens.")
+  @Command(
+      name = "delete-token",
+      description = "Revoke one of your access tokens, and the tokens and keys created with it.")
   void deleteToken(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") long id) {
     options.printResult(
         options.createClient().delete("/api/v3/authorizations/" + id), "Revoked token " + id);
@@ -131,7 +152,13 @@ public final class UserCommand {
       throw new CommandException(file + " is a private key; pass the file that ends in .pub");
     }
     JsonNode added = options.createClient().post("/api/v3/user/keys", Map.of("key", key));
-    options.printResult(added, "Added key " + added.path("fingerprint").asText());
+    options.printResult(
+        added,
+        "Added key "
+            + added.path("fingerprint").asText()
+            + (added.hasNonNull("expires_at")
+                ? ", which expires with your token at " + added.path("expires_at").asText()
+                : ""));
   }
 
   @Command(name = "list-keys", description = "List your SSH keys.")
@@ -140,6 +167,7 @@ public final class UserCommand {
         options.createClient().getAllPages("/api/v3/user/keys"),
         Column.of("ID", "/id"),
         Column.of("FINGERPRINT", "/fingerprint"),
+        Column.of("EXPIRES", "/expires_at"),
         Column.of("TITLE", "/title"));
   }
 

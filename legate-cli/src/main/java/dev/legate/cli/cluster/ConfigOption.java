@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option of commands that work on a stopped node's data directory. */
+/** The option of commands that work on a node's files. */
 final class ConfigOption {
   @Option(
       names = "--config",

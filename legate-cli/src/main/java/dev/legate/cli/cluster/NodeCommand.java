@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "node",
     description = "Manage the nodes of a site.",
-    subcommands = {BootstrapCommand.class, ForceRecoveryCommand.class})
+    subcommands = {BootstrapCommand.class, ForceRecoveryCommand.class, RecoverAdminCommand.class})
 public final class NodeCommand {
   private static final String NODES = "/api/legate/v1/nodes";
   private static final String PROGRESS_HINT =

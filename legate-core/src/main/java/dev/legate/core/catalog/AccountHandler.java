@@ -2,6 +2,10 @@ package dev.legate.core.catalog;
 
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.graph.Traverser;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AccessToken;
@@ -15,6 +19,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import java.util.List;
+import java.util.Set;
 
 /** Evaluates the commands for users, organizations and credentials. */
 final class AccountHandler {
@@ -85,6 +90,7 @@ final class AccountHandler {
   void createToken(AccessToken token) {
     Account user = catalog.requireAccount(token.getUserId(), Account.Type.USER);
     CatalogNames.checkText("note", token.getNote());
+    requireIssuer(user.getId(), token.getIssuerId());
     requireAbsent(catalog.findToken(token.getHash()), "the token");
     checkCredentialCount(user, catalog.listTokens(user.getId()).size(), "tokens");
     AccessToken.Builder created =
@@ -95,13 +101,22 @@ final class AccountHandler {
   }
 
   void deleteToken(CredentialId id) {
-    transaction.remove(
-        CatalogChange.newBuilder().setToken(catalog.requireToken(id.getUserId(), id.getId())));
+    removeCredential(id.getUserId(), catalog.requireToken(id.getUserId(), id.getId()).getId());
   }
 
   void addSshKey(SshKey key) {
     Account user = catalog.requireAccount(key.getUserId(), Account.Type.USER);
     CatalogNames.checkText("title", key.getTitle());
+    requireIssuer(user.getId(), key.getIssuerId());
+    // Adding one's own key again with a later expiry renews it.
+    catalog
+        .findSshKey(key.getFingerprint())
+        .filter(previous ->
+            previous.getUserId() == user.getId()
+                && previous.getExpiresAtMillis() != 0
+                && (key.getExpiresAtMillis() == 0
+                    || key.getExpiresAtMillis() > previous.getExpiresAtMillis()))
+        .ifPresent(previous -> removeCredential(user.getId(), previous.getId()));
     requireAbsent(catalog.findSshKey(key.getFingerprint()), "key " + key.getFingerprint());
     checkCredentialCount(user, catalog.listSshKeys(user.getId()).size(), "SSH keys");
     SshKey.Builder added =
@@ -112,8 +127,33 @@ final class AccountHandler {
   }
 
   void deleteSshKey(CredentialId id) {
-    transaction.remove(
-        CatalogChange.newBuilder().setSshKey(catalog.requireSshKey(id.getUserId(), id.getId())));
+    removeCredential(id.getUserId(), catalog.requireSshKey(id.getUserId(), id.getId()).getId());
+  }
+
+  /** Removes a token or a key, and all that were created with it, directly or indirectly. */
+  private void removeCredential(long userId, long id) {
+    List<AccessToken> tokens = catalog.listTokens(userId);
+    List<SshKey> keys = catalog.listSshKeys(userId);
+    ListMultimap<Long, Long> idsByIssuer = ArrayListMultimap.create();
+    tokens.forEach(token -> idsByIssuer.put(token.getIssuerId(), token.getId()));
+    keys.forEach(key -> idsByIssuer.put(key.getIssuerId(), key.getId()));
+    Set<Long> removedIds =
+        ImmutableSet.copyOf(Traverser.<Long>forGraph(idsByIssuer::get).breadthFirst(id));
+    tokens.stream()
+        .filter(token -> removedIds.contains(token.getId()))
+        .forEach(token -> transaction.remove(CatalogChange.newBuilder().setToken(token)));
+    keys.stream()
+        .filter(key -> removedIds.contains(key.getId()))
+        .forEach(key -> transaction.remove(CatalogChange.newBuilder().setSshKey(key)));
+  }
+
+  /** The caller authenticated from a copy of the catalog that may predate the issuer's removal. */
+  private void requireIssuer(long userId, long issuerId) {
+    if (issuerId != 0
+        && catalog.listTokens(userId).stream().noneMatch(token -> token.getId() == issuerId)
+        && catalog.listSshKeys(userId).stream().noneMatch(key -> key.getId() == issuerId)) {
+      throw new RefusedException(Code.FORBIDDEN, "credential %d was revoked".formatted(issuerId));
+    }
   }
 
   private long createAccount(Account.Builder account) {

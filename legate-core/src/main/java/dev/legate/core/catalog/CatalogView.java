@@ -262,7 +262,7 @@ public final class CatalogView {
         Integer.MAX_VALUE);
   }
 
-  List<Long> listActiveSiteAdminIds() {
+  public List<Long> listActiveSiteAdminIds() {
     return tables.list(CatalogTables.ACTIVE_SITE_ADMIN_IDS, Key.EMPTY);
   }
 

@@ -87,13 +87,12 @@ public final class Authenticator {
         switch (credential.getKindCase()) {
           case TOKEN_HASH ->
               view.findToken(credential.getTokenHash())
-                  .filter(token ->
-                      token.getExpiresAtMillis() == 0
-                          || token.getExpiresAtMillis() > clock.millis())
+                  .filter(token -> !isExpired(token.getExpiresAtMillis()))
                   .map(token ->
                       createPrincipal(view, token.getUserId(), token.getScopesList(), credential));
           case SSH_KEY_FINGERPRINT ->
               view.findSshKey(credential.getSshKeyFingerprint())
+                  .filter(key -> !isExpired(key.getExpiresAtMillis()))
                   .map(key ->
                       createPrincipal(view, key.getUserId(), key.getScopesList(), credential));
           case EXTERNAL_ID ->
@@ -103,6 +102,10 @@ public final class Authenticator {
         };
     return principal.filter(
         found -> !found.user().getSuspended() && !suspensions.isSuspended(found.id()));
+  }
+
+  private boolean isExpired(long expiresAtMillis) {
+    return expiresAtMillis != 0 && expiresAtMillis <= clock.millis();
   }
 
   private static Principal createPrincipal(

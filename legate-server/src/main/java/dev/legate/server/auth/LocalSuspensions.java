@@ -1,10 +1,18 @@
 package dev.legate.server.auth;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,10 +22,38 @@ public final class LocalSuspensions {
   private static final Logger logger = LoggerFactory.getLogger(LocalSuspensions.class);
   private static final String KEY_PREFIX = "suspension/";
 
-  private final Catalog catalog;
+  private static final SiteMethod<Int64Value, BoolValue> IS_SUSPENDED =
+      new SiteMethod<>("catalog.isSuspended", Int64Value.parser(), BoolValue.parser());
 
-  public LocalSuspensions(Catalog catalog) {
+  /** The sites that have suspended a user, and those that could not be asked. */
+  public record SiteReport(List<String> suspendingSites, List<String> unreachableSites) {}
+
+  private final Catalog catalog;
+  private final Federation federation;
+
+  public LocalSuspensions(Catalog catalog, Federation federation) {
     this.catalog = catalog;
+    this.federation = federation;
+    federation.register(
+        IS_SUSPENDED,
+        (_, _, userId) ->
+            BoolValue.of(catalog.syncLocal().find(KEY_PREFIX + userId.getValue()).isPresent()));
+  }
+
+  public SiteReport querySites(Principal caller, long userId) {
+    caller.requireSiteAdmin();
+    List<String> suspendingSites = new ArrayList<>();
+    List<String> unreachableSites = new ArrayList<>();
+    for (String site : federation.sites()) {
+      try {
+        if (federation.call(site, CATALOG_ID, IS_SUSPENDED, Int64Value.of(userId)).getValue()) {
+          suspendingSites.add(site);
+        }
+      } catch (RefusedException | OutcomeUnknownException e) {
+        unreachableSites.add(site);
+      }
+    }
+    return new SiteReport(suspendingSites, unreachableSites);
   }
 
   public boolean isSuspended(long userId) {
@@ -36,6 +72,11 @@ public final class LocalSuspensions {
     if (user.getId() == caller.id()) {
       throw new RefusedException(Code.FORBIDDEN, "administrators cannot suspend themselves");
     }
+    writeSuspension(user, suspended, caller.login());
+  }
+
+  /** Stores a change that the caller has authorized. {@code actor} is for the log. */
+  public void writeSuspension(Account user, boolean suspended, String actor) {
     LocalMutation.Builder mutation = LocalMutation.newBuilder().setKey(KEY_PREFIX + user.getId());
     if (suspended) {
       mutation.setValue(user.getLoginBytes());
@@ -45,7 +86,7 @@ public final class LocalSuspensions {
         "Local suspension changed: user={}, suspended={}, actor={}",
         user.getLogin(),
         suspended,
-        caller.login());
+        actor);
     catalog.syncAllNodes();
   }
 }

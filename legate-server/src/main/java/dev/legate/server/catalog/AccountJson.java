@@ -15,6 +15,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
+import org.jspecify.annotations.Nullable;
 
 /** Renders profiles, organizations, teams and credentials in GitHub's format. */
 final class AccountJson {
@@ -114,9 +115,8 @@ final class AccountJson {
             .put("note", emptyToNull(token.getNote()))
             .put("created_at", formatTime(token.getCreatedAtMillis()))
             .put("updated_at", formatTime(token.getCreatedAtMillis()))
-            .put(
-                "expires_at",
-                token.getExpiresAtMillis() == 0 ? null : formatTime(token.getExpiresAtMillis()))
+            .put("expires_at", formatExpiry(token.getExpiresAtMillis()))
+            .put("issuer_id", token.getIssuerId() == 0 ? null : token.getIssuerId())
             .putNull("fingerprint")
             .putNull("hashed_token")
             .putNull("note_url")
@@ -138,6 +138,8 @@ final class AccountJson {
         .put("title", key.getTitle())
         .put("fingerprint", key.getFingerprint())
         .put("created_at", formatTime(key.getCreatedAtMillis()))
+        .put("expires_at", formatExpiry(key.getExpiresAtMillis()))
+        .put("issuer_id", key.getIssuerId() == 0 ? null : key.getIssuerId())
         .put("verified", true)
         .put("read_only", !TokenScope.expandNames(key.getScopesList()).contains(TokenScope.REPO));
   }
@@ -154,5 +156,9 @@ final class AccountJson {
         .put("following", 0)
         .put("public_gists", 0)
         .put("public_repos", 0);
+  }
+
+  private static @Nullable String formatExpiry(long expiresAtMillis) {
+    return expiresAtMillis == 0 ? null : formatTime(expiresAtMillis);
   }
 }

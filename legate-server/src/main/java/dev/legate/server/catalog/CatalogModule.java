@@ -36,11 +36,16 @@ public final class CatalogModule implements AutoCloseable {
       Clock clock) {
     this.clock = clock;
     catalog = new Catalog(cluster, federation);
-    suspensions = new LocalSuspensions(catalog);
+    suspensions = new LocalSuspensions(catalog, federation);
     authenticator = new Authenticator(catalog, suspensions, meters, clock);
     authorizer = new Authorizer(catalog, authenticator);
     sessions = new SessionService(catalog, authenticator, clock);
     users = new UserService(catalog, clock);
+    cluster
+        .rpcServer()
+        .register(
+            AdminRecovery.CREATE_TOKEN,
+            new AdminRecovery(catalog, federation, users, suspensions, clock)::createToken);
     organizations = new OrganizationService(catalog);
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     projects = new ProjectService(catalog, federation, closer);

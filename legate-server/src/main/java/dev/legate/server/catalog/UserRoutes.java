@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.http.AccessRule.AUTHENTICATED;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.server.auth.Catalog;
@@ -57,6 +58,7 @@ final class UserRoutes {
     routes.delete(
         user + "/suspended", SITE_ADMIN, applyUpdate(update -> update.setSuspended(false)));
 
+    routes.get("/api/legate/v1/users/{username}/suspensions", SITE_ADMIN, this::getSuspensions);
     String local = "/api/legate/v1/local-suspensions";
     routes.get(local, SITE_ADMIN, this::listLocalSuspensions);
     routes.put(local + "/{username}", SITE_ADMIN, request -> setLocalSuspension(request, true));
@@ -106,6 +108,17 @@ final class UserRoutes {
       users.updateUser(request.principal(), change.apply(update).build(), request.requestId());
       request.respondNoContent();
     };
+  }
+
+  private void getSuspensions(RequestContext request) {
+    long userId = getUser(request).getId();
+    LocalSuspensions.SiteReport report = suspensions.querySites(request.principal(), userId);
+    // Read after the query, which has brought the catalog up to date with the primary.
+    ObjectNode json =
+        Json.object().put("global", catalog.syncView().requireAccount(userId).getSuspended());
+    report.suspendingSites().forEach(json.putArray("sites")::add);
+    report.unreachableSites().forEach(json.putArray("unreachable_sites")::add);
+    request.respond(json);
   }
 
   private void listLocalSuspensions(RequestContext request) {

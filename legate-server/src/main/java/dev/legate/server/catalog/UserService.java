@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Refusal.Code;
@@ -19,10 +20,13 @@ import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.Secrets;
 import dev.legate.server.auth.SshPublicKey;
 import dev.legate.server.auth.TokenScope;
+import dev.legate.server.auth.proto.Credential;
+import dev.legate.server.http.RequestIds;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Users, their access tokens and their SSH keys. */
@@ -51,6 +55,17 @@ public final class UserService {
           scopes == null || scopes.isEmpty()
               ? DEFAULT_SCOPES
               : ImmutableSet.copyOf(scopes).asList();
+    }
+  }
+
+  /** The credential that creates another, and bounds its lifetime. An expiry of 0 means never. */
+  private record Issuer(long id, long expiresAtMillis) {
+    static final Issuer NONE = new Issuer(0, 0);
+
+    long limitExpiry(Instant requested) {
+      return expiresAtMillis == 0
+          ? requested.toEpochMilli()
+          : Math.min(expiresAtMillis, requested.toEpochMilli());
     }
   }
 
@@ -98,6 +113,22 @@ public final class UserService {
       }
     }
     TokenScope.expandNames(request.scopes()).forEach(caller::requireScope);
+    return storeToken(
+        caller.toActor(),
+        userId,
+        request,
+        caller.id() == userId ? getIssuer(caller) : Issuer.NONE,
+        requestId);
+  }
+
+  /** Creates a token for an administrator who has no credential left. The caller authorizes it. */
+  CreatedToken createRecoveryToken(long userId, TokenRequest request) {
+    return storeToken(
+        Actor.getDefaultInstance(), userId, request, Issuer.NONE, RequestIds.generate());
+  }
+
+  private CreatedToken storeToken(
+      Actor actor, long userId, TokenRequest request, Issuer issuer, String requestId) {
     String secret = TOKEN_PREFIX + Secrets.generateSecret();
     AccessToken.Builder token =
         AccessToken.newBuilder()
@@ -105,10 +136,9 @@ public final class UserService {
             .setHash(Secrets.hashSecret(secret))
             .setNote(request.note())
             .addAllScopes(request.scopes())
-            .setExpiresAtMillis(resolveExpiry(request).toEpochMilli());
-    long id =
-        catalog.execute(
-            caller.toActor(), CatalogCommand.newBuilder().setCreateToken(token), requestId);
+            .setIssuerId(issuer.id())
+            .setExpiresAtMillis(issuer.limitExpiry(resolveExpiry(request)));
+    long id = catalog.execute(actor, CatalogCommand.newBuilder().setCreateToken(token), requestId);
     AccessToken stored = catalog.syncView().requireToken(userId, id);
     if (!stored.getHash().equals(token.getHash())) {
       throw new RefusedException(
@@ -130,15 +160,21 @@ public final class UserService {
     catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteToken(id), requestId);
   }
 
-  /** Adds a key with the caller's scopes. An empty {@code title} selects the key's comment. */
+  /**
+   * Adds a key with the caller's scopes and expiry. An empty {@code title} selects the key's
+   * comment.
+   */
   @CanIgnoreReturnValue
   public SshKey addSshKey(Principal caller, String title, String publicKey, String requestId) {
     caller.requireScope(TokenScope.USER);
     caller.requireScope(TokenScope.READ_REPO);
     SshPublicKey parsed = SshPublicKey.parse(publicKey);
+    Issuer issuer = getIssuer(caller);
     SshKey.Builder key =
         SshKey.newBuilder()
             .setUserId(caller.id())
+            .setIssuerId(issuer.id())
+            .setExpiresAtMillis(issuer.expiresAtMillis())
             .setFingerprint(parsed.fingerprint())
             .setPublicKey(parsed.encoded())
             .setTitle(title.isBlank() ? parsed.comment() : title.strip());
@@ -157,6 +193,27 @@ public final class UserService {
     requireSelfOrSiteAdmin(caller, userId);
     CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(keyId);
     catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteSshKey(id), requestId);
+  }
+
+  private Issuer getIssuer(Principal caller) {
+    Credential credential = caller.credential();
+    Optional<Issuer> issuer =
+        switch (credential.getKindCase()) {
+          case TOKEN_HASH ->
+              catalog
+                  .view()
+                  .findToken(credential.getTokenHash())
+                  .map(token -> new Issuer(token.getId(), token.getExpiresAtMillis()));
+          case SSH_KEY_FINGERPRINT ->
+              catalog
+                  .view()
+                  .findSshKey(credential.getSshKeyFingerprint())
+                  .map(key -> new Issuer(key.getId(), key.getExpiresAtMillis()));
+          case EXTERNAL_ID -> Optional.of(Issuer.NONE);
+          case KIND_NOT_SET -> Optional.empty();
+        };
+    return issuer.orElseThrow(
+        () -> new RefusedException(Code.FORBIDDEN, "the credential was revoked"));
   }
 
   private Instant resolveExpiry(TokenRequest request) {

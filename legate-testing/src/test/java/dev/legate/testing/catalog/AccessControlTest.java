@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
@@ -14,6 +15,7 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,6 +70,84 @@ class AccessControlTest {
                   .allMatch(node -> getStatus(node, holder, "/api/v3/user") == 401));
     }
     assertThat(primary.api(alice).get("/api/v3/authorizations").toString()).doesNotContain("lgt_");
+  }
+
+  @Test
+  void credentialsExpireWithTheTokenThatCreatedThem() throws IOException {
+    OpenSsh ssh = OpenSsh.create(directory, "ed25519");
+    JsonNode issuer =
+        primary
+            .api(alice)
+            .post(
+                "/api/v3/authorizations",
+                Map.of("expires_at", Instant.now().plusSeconds(5).toString()));
+    JsonNode derived = primary.api(toHolder(issuer)).post("/api/v3/authorizations", null);
+    ssh.register(primary, toHolder(derived));
+
+    assertThat(derived.path("expires_at")).isEqualTo(issuer.path("expires_at"));
+    await().atMost(TestCluster.TIMEOUT).until(() -> connect(ssh).contains("Permission denied"));
+
+    ssh.register(primary, alice);
+    await().atMost(TestCluster.TIMEOUT).until(() -> connect(ssh).contains(alice.login()));
+  }
+
+  @Test
+  void revokesCredentialsWithTheTokenThatCreatedThem() throws IOException {
+    JsonNode issuer = primary.api(alice).post("/api/v3/authorizations", null);
+    TestUser derived = toHolder(replica.api(toHolder(issuer)).post("/api/v3/authorizations", null));
+    OpenSsh ssh = OpenSsh.create(directory, "ed25519");
+    ssh.register(primary, derived);
+    assertThat(connect(ssh)).contains(alice.login());
+
+    primary.api(alice).delete("/api/v3/authorizations/" + issuer.path("id"));
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            getStatus(primary, derived, "/api/v3/user") == 401
+                && connect(ssh).contains("Permission denied"));
+    assertThat(primary.api(alice).get("/api/v3/authorizations")).hasSize(1);
+  }
+
+  @Test
+  void recoversAdministratorOnlyWithKeyOfPrimaryNode() {
+    String login = cluster.admin().login();
+    assertThat(recoverAdmin(replica, login).stderr()).contains("node of the primary");
+    assertThat(recoverAdmin(primary, alice.login()).stderr())
+        .contains("not one of the active administrators");
+
+    TestUser recovered =
+        new TestUser(login, recoverAdmin(primary, login).requireSuccess().stdout().strip());
+
+    assertThat(getStatus(primary, recovered, "/api/legate/v1/nodes")).isEqualTo(200);
+  }
+
+  @Test
+  void reportsSuspensionsThatRemainAfterUnsuspend() {
+    replica.api(cluster.admin()).put("/api/legate/v1/local-suspensions/" + bob.login(), null);
+    assertThat(primary.runCli(cluster.admin(), "user", "unsuspend", bob.login()).output())
+        .contains("Still suspended at bangalore");
+
+    admin.put("/api/v3/users/" + bob.login() + "/suspended", null);
+    assertThat(
+            replica.runCli(cluster.admin(), "user", "unsuspend", "--local", bob.login()).output())
+        .contains("Still suspended globally")
+        .doesNotContain("bangalore");
+  }
+
+  @Test
+  void answersRepeatedRenameAndDeletionOfTeam() {
+    String teams = "/api/v3/orgs/org-" + alice.login() + "/teams";
+    Map<String, String> headers = Map.of("Idempotency-Key", "once");
+    admin.post("/api/v3/admin/organizations", Map.of("login", "org-" + alice.login()));
+    admin.post(teams, Map.of("name", "old"));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      admin.send("PATCH", teams + "/old", Map.of("name", "new"), headers).requireSuccess();
+    }
+    for (int attempt = 0; attempt < 2; attempt++) {
+      admin.send("DELETE", teams + "/new", null, headers).requireSuccess();
+    }
   }
 
   @Test
@@ -246,6 +326,21 @@ class AccessControlTest {
     assertThat(replica.runCli(bob, "project", "list").stdout()).contains(login + "/tools");
     assertThat(replica.runCli(bob, "project", "delete", "--yes", login + "/tools").stderr())
         .contains("needs admin permission");
+  }
+
+  private TestUser toHolder(JsonNode token) {
+    return new TestUser(alice.login(), token.path("token").asText());
+  }
+
+  private String connect(OpenSsh ssh) {
+    TestNode node = primary.node(0);
+    return ssh.run("ssh", node, "-T", "git@" + node.url().getHost()).output();
+  }
+
+  private ProcessResult recoverAdmin(TestSite site, String login) {
+    Path config = cluster.local().getDirectory().configFile(site.node(0).name());
+    return site.runCli(
+        new TestUser(login, "lost"), "node", "recover-admin", "--config=" + config, login);
   }
 
   private TestUser createToken(TestUser user, String... scopes) {
