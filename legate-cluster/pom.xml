@@ -57,6 +57,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.parent.basedir}/legate-core/src/main/protobuf</importPath>
+            <importPath>${project.parent.basedir}/legate-storage/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

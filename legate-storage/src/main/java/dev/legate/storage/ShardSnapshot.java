@@ -11,6 +11,7 @@ import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.proto.ReplicaState;
+import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
@@ -49,8 +50,14 @@ public final class ShardSnapshot implements AutoCloseable {
    * it fails if a repack deleted one after the snapshot was opened.
    */
   public void writeTo(OutputStream output) throws IOException {
+    writeTo(output, List.of());
+  }
+
+  /** Leaves out the content that the receiver's {@link ShardStore#listImportProgress} names. */
+  public void writeTo(OutputStream output, List<SnapshotFrame.File> receivedFiles)
+      throws IOException {
     try (var _ = shard.suspendFileDeletion()) {
-      SnapshotCodec.write(this, shard, output);
+      SnapshotCodec.write(this, shard, receivedFiles, output);
     }
   }
 

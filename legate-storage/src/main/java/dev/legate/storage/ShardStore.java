@@ -9,6 +9,7 @@ import dev.legate.storage.db.Database;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ReplicaState;
+import dev.legate.storage.proto.SnapshotFrame;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +34,7 @@ public final class ShardStore {
   private final NodeResources resources;
   private final Database database;
   private final Maintenance maintenance;
+  private final SnapshotFileReceiver fileReceiver = new SnapshotFileReceiver(this);
   private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
   private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
 
@@ -139,6 +141,11 @@ public final class ShardStore {
     }
   }
 
+  /** Returns the files that interrupted imports have received, each with its offset. */
+  public List<SnapshotFrame.File> listImportProgress() throws IOException {
+    return fileReceiver.listProgress();
+  }
+
   /** Deletes the shard's state and files, which leaves it empty. */
   public void destroy() throws IOException {
     ShardKeyspaces target = keyspaces.getOtherSlot();
@@ -158,6 +165,10 @@ public final class ShardStore {
 
   NodeResources getResources() {
     return resources;
+  }
+
+  SnapshotFileReceiver getFileReceiver() {
+    return fileReceiver;
   }
 
   Maintenance getMaintenance() {
@@ -219,6 +230,7 @@ public final class ShardStore {
       keyspaces = target;
       appliedPosition = position;
       replacementCount.incrementAndGet();
+      fileReceiver.clear();
       target.getOtherSlot().clear(database);
     }
   }

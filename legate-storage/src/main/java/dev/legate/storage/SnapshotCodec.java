@@ -2,7 +2,7 @@ package dev.legate.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.ByteStreams;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.db.Database;
@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The stream that carries a shard from one node to another. */
@@ -25,7 +27,11 @@ final class SnapshotCodec {
 
   private SnapshotCodec() {}
 
-  static void write(ShardSnapshot snapshot, ShardStore shard, OutputStream target)
+  static void write(
+      ShardSnapshot snapshot,
+      ShardStore shard,
+      List<SnapshotFrame.File> receivedFiles,
+      OutputStream target)
       throws IOException {
     var output = new BufferedOutputStream(target, BUFFER_BYTES);
     SnapshotFrame.newBuilder()
@@ -42,22 +48,7 @@ final class SnapshotCodec {
         snapshot.getKeyspaces().objects(),
         SnapshotFrame.newBuilder()::setObjectEntry,
         output);
-    for (long projectId : snapshot.listProjectIds()) {
-      for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
-        SnapshotFrame.newBuilder()
-            .setFile(
-                SnapshotFrame.File.newBuilder()
-                    .setProjectId(projectId)
-                    .setKind(file.getKindValue())
-                    .setSha256(file.getSha256())
-                    .setSize(file.getSize()))
-            .build()
-            .writeDelimitedTo(output);
-        try (InputStream content = shard.objects(projectId).files().openReferenced(file)) {
-          content.transferTo(output);
-        }
-      }
-    }
+    writeFiles(snapshot, shard, receivedFiles, output);
     LogPosition position = snapshot.position();
     SnapshotFrame.newBuilder()
         .setEnd(SnapshotFrame.End.newBuilder().setTerm(position.term()).setIndex(position.index()))
@@ -80,7 +71,7 @@ final class SnapshotCodec {
         switch (frame.getKindCase()) {
           case STATE_ENTRY -> putEntry(batch, target.state(), frame.getStateEntry());
           case OBJECT_ENTRY -> putEntry(batch, target.objects(), frame.getObjectEntry());
-          case FILE -> readFile(input, shard, frame.getFile());
+          case FILE -> shard.getFileReceiver().receiveFile(frame.getFile(), input);
           case END -> {
             batch.write();
             return new LogPosition(frame.getEnd().getTerm(), frame.getEnd().getIndex());
@@ -136,20 +127,32 @@ final class SnapshotCodec {
     }
   }
 
-  private static void readFile(InputStream input, ShardStore shard, SnapshotFrame.File header)
+  private static void writeFiles(
+      ShardSnapshot snapshot,
+      ShardStore shard,
+      List<SnapshotFrame.File> receivedFiles,
+      OutputStream output)
       throws IOException {
-    StoredFile file =
-        StoredFile.newBuilder()
-            .setKindValue(header.getKind())
-            .setSha256(header.getSha256())
-            .setSize(header.getSize())
-            .build();
-    // A local copy is overwritten, because the snapshot may be replacing a damaged disk.
-    if (!shard
-        .objects(header.getProjectId())
-        .files()
-        .receive(file, 0, ByteStreams.limit(input, file.getSize()))) {
-      throw new EOFException("The snapshot ends inside file " + file.getSha256());
+    Map<SnapshotFrame.File, SnapshotFrame.File> resumedHeaders =
+        Maps.uniqueIndex(receivedFiles, file -> file.toBuilder().clearOffset().build());
+    for (long projectId : snapshot.listProjectIds()) {
+      FileStore files = shard.objects(projectId).files();
+      for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
+        SnapshotFrame.File header =
+            SnapshotFrame.File.newBuilder()
+                .setProjectId(projectId)
+                .setKind(file.getKindValue())
+                .setSha256(file.getSha256())
+                .setSize(file.getSize())
+                .build();
+        header = resumedHeaders.getOrDefault(header, header);
+        SnapshotFrame.newBuilder().setFile(header).build().writeDelimitedTo(output);
+        long offset = header.getOffset();
+        try (InputStream content =
+            offset == 0 ? files.openReferenced(file) : files.open(file, offset)) {
+          content.transferTo(output);
+        }
+      }
     }
   }
 }

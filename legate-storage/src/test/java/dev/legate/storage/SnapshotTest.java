@@ -84,6 +84,28 @@ class SnapshotTest extends StoreFixture {
     }
   }
 
+  @Test
+  void interruptedImportResumesInsideAFile() throws IOException {
+    node.push(history, "topic", commitLargeFile(1));
+    ObjectId tip = commitLargeFile(2);
+    node.push(history, "topic", tip);
+    byte[] complete = export(node);
+    try (var follower = new TestNode(directory.resolve("follower"));
+        ShardSnapshot snapshot = node.shard.openSnapshot()) {
+      var truncated = new ByteArrayInputStream(complete, 0, complete.length * 3 / 4);
+      assertThatThrownBy(() -> follower.shard.importSnapshot(truncated))
+          .isInstanceOf(IOException.class);
+
+      var resumed = new ByteArrayOutputStream();
+      snapshot.writeTo(resumed, follower.shard.listImportProgress());
+      follower.shard.importSnapshot(new ByteArrayInputStream(resumed.toByteArray()));
+
+      assertThat(resumed.size()).isLessThan(complete.length / 3);
+      assertThat(follower.shard.listImportProgress()).isEmpty();
+      follower.verifyClone(tip);
+    }
+  }
+
   /** Cuts RocksDB's unsynced log at many lengths, as a power failure would. */
   @Test
   void powerFailureRecoversAWholeNumberOfCommits() throws IOException {

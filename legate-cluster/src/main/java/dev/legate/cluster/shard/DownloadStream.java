@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
@@ -8,13 +9,17 @@ import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.storage.io.BlockInputStream;
+import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 
 /** The content of one download. It ends normally only if the source sent all of it. */
 final class DownloadStream extends BlockInputStream {
+  private static final int FILES_PER_MESSAGE = 4096;
+
   private final RpcStream<DownloadRequest, BytesValue> stream;
   private final DownloadRequest request;
   private final Duration silenceTimeout;
@@ -33,13 +38,18 @@ final class DownloadStream extends BlockInputStream {
   }
 
   /** Opens a snapshot with everything that {@code source} had committed. */
-  static DownloadStream ofSnapshot(NodeContext context, int shardId, MemberStatus source) {
+  static DownloadStream ofSnapshot(
+      NodeContext context,
+      int shardId,
+      MemberStatus source,
+      List<SnapshotFrame.File> receivedFiles) {
     return new DownloadStream(
         context,
         source.getNode(),
         DownloadRequest.newBuilder()
             .setShardId(shardId)
             .setSnapshot(true)
+            .addAllReceivedFiles(receivedFiles)
             .setMinimumIndex(source.getCommitIndex())
             .build());
   }
@@ -59,13 +69,21 @@ final class DownloadStream extends BlockInputStream {
     stream.close();
   }
 
+  private void sendRequest() {
+    stream.send(request.toBuilder().clearReceivedFiles().build(), TransferService.SILENCE_TIMEOUT);
+    for (List<SnapshotFrame.File> files :
+        Lists.partition(request.getReceivedFilesList(), FILES_PER_MESSAGE)) {
+      stream.send(DownloadRequest.newBuilder().addAllReceivedFiles(files).build(), silenceTimeout);
+    }
+    stream.finishSending();
+  }
+
   /** Throws {@link NoSuchFileException} if the source does not have the requested file. */
   private boolean fillChunk() throws IOException {
     try {
       if (!requested) {
         requested = true;
-        stream.send(request, TransferService.SILENCE_TIMEOUT);
-        stream.finishSending();
+        sendRequest();
       }
       while (!chunk.hasRemaining()) {
         BytesValue next = stream.receive(silenceTimeout);

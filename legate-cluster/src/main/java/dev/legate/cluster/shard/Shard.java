@@ -120,7 +120,7 @@ public final class Shard {
   /** Streams the leader's snapshot, with every write that was acknowledged before the call. */
   public InputStream openSnapshotStream() {
     return DownloadStream.ofSnapshot(
-        context, id, confirmLeader(Deadline.after(context.config().requestTimeout())));
+        context, id, confirmLeader(Deadline.after(context.config().requestTimeout())), List.of());
   }
 
   long getQueuedBytes() {

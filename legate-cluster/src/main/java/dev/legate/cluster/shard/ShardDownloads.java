@@ -97,7 +97,8 @@ final class ShardDownloads implements AutoCloseable {
 
   void downloadSnapshot(MemberStatus source, ShardApplier applier) throws IOException {
 
-    try (InputStream snapshot = DownloadStream.ofSnapshot(context, shardId, source)) {
+    try (InputStream snapshot =
+        DownloadStream.ofSnapshot(context, shardId, source, store.listImportProgress())) {
       applier.importSnapshot(snapshot);
     }
     context.meters().counter("legate.cluster.snapshots.installed").increment();

@@ -22,12 +22,14 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
+import dev.legate.storage.proto.SnapshotFrame;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -96,7 +98,7 @@ public final class TransferService {
     switch (request.getContentCase()) {
       case FILE ->
           writeFile(replica.store().objects(request.getProjectId()), request.getFile(), output);
-      case SNAPSHOT -> writeSnapshot(replica, output);
+      case SNAPSHOT -> writeSnapshot(replica, receiveFileList(request, stream), output);
       case ALL_OBJECTS -> replica.store().objects(request.getProjectId()).writeAllObjects(output);
       case CONTENT_NOT_SET ->
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
@@ -113,11 +115,22 @@ public final class TransferService {
     }
   }
 
-  private static void writeSnapshot(Replica replica, OutputStream output) throws IOException {
+  private static List<SnapshotFrame.File> receiveFileList(
+      DownloadRequest firstPart, RpcStream<BytesValue, DownloadRequest> stream) {
+    List<SnapshotFrame.File> files = new ArrayList<>();
+    for (DownloadRequest part = firstPart; part != null; part = stream.receive(SILENCE_TIMEOUT)) {
+      files.addAll(part.getReceivedFilesList());
+    }
+    return files;
+  }
+
+  private static void writeSnapshot(
+      Replica replica, List<SnapshotFrame.File> receivedFiles, OutputStream output)
+      throws IOException {
     boolean delivered = false;
     replica.compactor().beginSnapshotTransfer();
     try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
-      snapshot.writeTo(output);
+      snapshot.writeTo(output, receivedFiles);
       delivered = true;
     } finally {
       replica.compactor().endSnapshotTransfer(delivered);
