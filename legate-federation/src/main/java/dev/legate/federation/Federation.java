@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import dev.legate.core.proto.Refusal;
 import com.google.protobuf.Message;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
@@ -74,6 +75,16 @@ public interface Federation {
    */
   <Q extends Message, R extends Message> R call(
       String site, long projectId, SiteMethod<Q, R> method, Q request, String... subjects);
+
+  /** A {@link #call} that writes a record under {@code requestId}, and returns its result. */
+  <Q extends Message> CommandResult callToWrite(
+      String site, long projectId, String requestId, SiteMethod<Q, CommandResult> method, Q request, String... subjects);
+
+  /**
+   * Throws {@code OutcomeUnknownException} in place of {@code refusal} if an earlier attempt under
+   * {@code requestId} may still take effect at another site. {@link #execute} does this itself.
+   */
+  void requireAnswered(long projectId, String requestId, Refusal refusal);
 
   /** A {@link #call} with no handler: both sites apply each other's records so far. */
   void synchronize(String site, long projectId, String... subjects);

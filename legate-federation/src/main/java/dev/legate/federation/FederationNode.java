@@ -1,5 +1,7 @@
 package dev.legate.federation;
 
+import dev.legate.core.proto.Refusal;
+import dev.legate.federation.write.Attempts;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -41,7 +43,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
-  private final SiteCalls calls;
+  private final Attempts attempts; private final SiteCalls calls;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
   private final CommandRouter router;
@@ -62,13 +64,13 @@ public final class FederationNode implements Federation, AutoCloseable {
     streams = new StreamScheduler(site, links, transport, meters);
     new StreamReceiver(site, watcher).registerMethods(transport);
 
-    calls =
+    attempts = new Attempts(site); calls =
         new SiteCalls(
-            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher);
+            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher, attempts);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
-    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, meters);
+    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, attempts, meters);
     new ForwardReceiver(site, router, handoffs).registerMethods(calls);
 
     personalScopes = new PersonalScopes(site, links, router);
@@ -175,7 +177,17 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> R call(
       String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
-    return calls.call(callee, projectId, method, request, subjects);
+    return calls.call(callee, projectId, /* requestId= */ "", method, request, subjects); }
+
+  @Override
+  public <Q extends Message> CommandResult callToWrite(
+      String callee, long projectId, String requestId, SiteMethod<Q, CommandResult> method, Q request, String... subjects) {
+    return calls.call(callee, projectId, requestId, method, request, subjects);
+  }
+
+  @Override
+  public void requireAnswered(long projectId, String requestId, Refusal refusal) {
+    attempts.requireAnswered(projectId, requestId, refusal);
   }
 
   @Override

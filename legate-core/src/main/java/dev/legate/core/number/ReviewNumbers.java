@@ -1,5 +1,6 @@
 package dev.legate.core.number;
 
+import dev.legate.core.proto.Refusal;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
@@ -48,6 +49,15 @@ public final class ReviewNumbers {
 
   public static int countNumbers(NumberRange range) {
     return range.getEnd() - range.getStart();
+  }
+
+  public static boolean hasNumbers(SiteState site) {
+    return countReserved(site) > 0 || countNumbers(site.getOverflowNumbers()) > 0;
+  }
+
+  /** Returns whether {@code refusal} says that the site has no review number left. */
+  public static boolean isExhaustion(Refusal refusal) {
+    return refusal.getCode() == Code.UNAVAILABLE && refusal.getSubject().equals(SUBJECT);
   }
 
   public static boolean isOverflow(int number) {
@@ -112,10 +122,8 @@ public final class ReviewNumbers {
     } else if (countNumbers(site.getOverflowNumbers()) > 0) {
       number = site.getOverflowNumbers().getStart();
     } else {
-      throw new RefusedException(
-          Code.UNAVAILABLE,
-          "%s has no review numbers until %s grants a block"
-              .formatted(site.getName(), view.state().getPrimary()));
+      throw new RefusedException(Refusal.newBuilder().setCode(Code.UNAVAILABLE).setSubject(SUBJECT)
+.setMessage("%s has no review numbers until %s grants a block".formatted(site.getName(), view.state().getPrimary())).build());
     }
     emit(context, site, NumberChange.newBuilder().setConsumed(number));
     return number;

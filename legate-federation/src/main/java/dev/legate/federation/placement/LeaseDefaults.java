@@ -66,12 +66,12 @@ public final class LeaseDefaults {
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
   public void put(LeaseDefault leaseDefault) {
-    calls.call(site.topology().getPrimary(), CATALOG_ID, PUT, leaseDefault);
+    calls.call(site.topology().getPrimary(), CATALOG_ID, /* requestId= */ "", PUT, leaseDefault);
   }
 
   public List<LeaseDefault> list(long organizationId) {
     return calls
-        .call(site.topology().getPrimary(), CATALOG_ID, LIST, Int64Value.of(organizationId))
+        .call(site.topology().getPrimary(), CATALOG_ID, /* requestId= */ "", LIST, Int64Value.of(organizationId))
         .getDefaultsList();
   }
 

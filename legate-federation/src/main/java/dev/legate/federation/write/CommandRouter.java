@@ -1,5 +1,7 @@
 package dev.legate.federation.write;
 
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.ReserveNumbers;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
@@ -41,7 +43,7 @@ public final class CommandRouter {
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
-  private final Timer forwardTimer;
+  private final Attempts attempts; private final Timer forwardTimer;
 
   public CommandRouter(
       LocalSite site,
@@ -49,14 +51,13 @@ public final class CommandRouter {
       SiteTransport transport,
       SiteCalls calls,
       LeaseSteps leaseSteps,
-      ProjectInitializer initializer,
-      MeterRegistry meters) {
+      ProjectInitializer initializer, Attempts attempts, MeterRegistry meters) {
     this.site = site;
     this.links = links;
     this.transport = transport;
     this.forwarder = new Forwarder(site, calls);
     this.leaseSteps = leaseSteps;
-    this.initializer = initializer;
+    this.initializer = initializer; this.attempts = attempts;
     this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
@@ -73,7 +74,7 @@ public final class CommandRouter {
       site.cluster().replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
-      return CommandResult.newBuilder().setSite(site.name()).setRefusal(e.getRefusal()).build();
+      return toResult(e);
     }
   }
 
@@ -90,12 +91,30 @@ public final class CommandRouter {
             command.setGrantLease(Lease.newBuilder().setScope(scope).setSite(newOwner)).build()));
   }
 
-  private CommandResult route(Command initialCommand) {
-    Command command = initialCommand;
+  private CommandResult route(Command command) {
     long projectId = command.getProjectId();
     if (!site.cluster().isLocal(projectId)) {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
     }
+    CommandResult result;
+    try {
+      result = submitToOwner(command);
+    } catch (RefusedException e) {
+      result = toResult(e);
+    }
+    if (result.hasRefusal()) {
+      attempts.requireAnswered(projectId, command.getRequestId(), result.getRefusal());
+    }
+    return result;
+  }
+
+  private CommandResult toResult(RefusedException refused) {
+    return CommandResult.newBuilder().setSite(site.name()).setRefusal(refused.getRefusal()).build();
+  }
+
+  private CommandResult submitToOwner(Command initialCommand) {
+    Command command = initialCommand;
+    long projectId = command.getProjectId();
     for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
       CommandResult result =
           LeaseSteps.isStep(command) ? leaseSteps.submit(command) : site.cluster().submit(command);
@@ -115,6 +134,11 @@ public final class CommandRouter {
         }
         case LEASE_REQUIRED -> acquireScopes(projectId, refusal.getRequiredScopesList());
         case PROJECT_UNKNOWN -> runPreparation(() -> initializer.initializeProject(projectId));
+        case UNAVAILABLE -> {
+          if (!ReviewNumbers.isExhaustion(refusal) || !tryReserveNumbers(projectId)) {
+            return result;
+          }
+        }
         case PRUNE_EPOCH_CHANGED -> command = revalidateObjects(command, refusal);
         default -> {
           return result;
@@ -157,6 +181,13 @@ public final class CommandRouter {
         .toBuilder()
         .addAllCauses(notOwner.getCausesList().stream().map(this::toDisconnected).toList())
         .build();
+  }
+
+  /** A restore voids the site's blocks, and the primary replaces them only a moment later. */
+  private boolean tryReserveNumbers(long projectId) {
+    ReserveNumbers.Builder reserve = ReserveNumbers.newBuilder().setSite(site.name()).setCount(ReviewNumbers.MINIMUM_RESERVE);
+    runPreparation(() -> execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
+    return site.read(projectId, view -> view.findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent());
   }
 
   private void acquireScopes(long projectId, List<String> scopes) {

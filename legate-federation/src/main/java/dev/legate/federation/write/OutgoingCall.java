@@ -1,5 +1,10 @@
 package dev.legate.federation.write;
 
+import dev.legate.federation.proto.Attempt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import dev.legate.federation.RepeatableIds;
+import com.google.common.collect.Sets;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
@@ -32,12 +37,15 @@ import java.util.function.BooleanSupplier;
 final class OutgoingCall {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /** With these codes the callee has not evaluated the request. */
+  private static final Set<Code> TRANSIENT_CODES = Sets.immutableEnumSet(Code.UNAVAILABLE, Code.OVERLOADED);
+
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final String callee;
+  private final Attempts attempts; private final String callee;
   private final long projectId;
   private BooleanSupplier connected = () -> false;
   private Deadline progressDeadline;
@@ -45,20 +53,22 @@ final class OutgoingCall {
   private long mostSentFileBytes;
   private boolean possiblyExecuted;
 
+  /** Set while {@link Attempts} holds this call as unanswered. */
+ private @Nullable Attempt attempt;
+
   OutgoingCall(
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher,
-      String callee,
+      ProjectWatcher watcher, Attempts attempts, String callee,
       long projectId) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
-    this.callee = callee;
+    this.attempts = attempts; this.callee = callee;
     this.projectId = projectId;
     this.progressDeadline = Deadline.after(site.config().progressTimeout());
   }
@@ -69,7 +79,10 @@ final class OutgoingCall {
       CallResponse response = sendUntilAnswered(request, files);
       if (response.hasRefusal()) {
         // The state that caused the refusal, such as a handoff, decides what the caller does next.
-        watcher.awaitRecords(projectId, response.getApplied(), connected);
+        boolean current = watcher.awaitRecords(projectId, response.getApplied(), connected);
+        if (current && !possiblyExecuted && !TRANSIENT_CODES.contains(response.getRefusal().getCode())) {
+          endAttempt(/* answered= */ true);
+        }
         throw new RefusedException(response.getRefusal());
       }
       return response;
@@ -87,17 +100,38 @@ final class OutgoingCall {
             "%s accepted the request, but its result has not reached %s"
                 .formatted(callee, site.name()));
       }
+      // In the background, because the record itself answers a repeat from now on.
+      if (attempt != null) {
+        site.tasks().start("end an attempt", () -> endAttempt(/* answered= */ true));
+      }
     } catch (RefusedException e) {
       throw toFailure(e);
     }
   }
 
-  RuntimeException toFailure(RefusedException refused) {
+  RuntimeException toFailure(RefusedException refused) { if (!possiblyExecuted) { endAttempt(/* answered= */ false); }
     return possiblyExecuted
         ? new OutcomeUnknownException(
             "%s may have received the request, but %s".formatted(callee, refused.getMessage()),
             refused)
         : refused;
+  }
+
+  private CallRequest addAttempt(CallRequest request) {
+    String requestId = request.getAttempt().getRequestId(); if (!RepeatableIds.isRepeatable(requestId)) {
+      return request;
+    }
+    if (attempt == null) {
+      attempt = attempts.beginAttempt(projectId, requestId);
+    }
+    return request.toBuilder().setAttempt(attempt).build();
+  }
+
+  private void endAttempt(boolean answered) {
+    if (attempt != null) {
+      attempts.endAttempt(projectId, attempt, answered);
+      attempt = null;
+    }
   }
 
   private CallResponse sendUntilAnswered(CallRequest request, List<StoredFile> files) {
@@ -118,7 +152,7 @@ final class OutgoingCall {
         streams.expedite(projectId, route.link().peer(), log);
       }
       if (trySendFiles(route, files)) {
-        Optional<CallResponse> response = trySendRequest(route, orderedRequest);
+        Optional<CallResponse> response = trySendRequest(route, addAttempt(orderedRequest));
         if (response.isPresent()) {
           return response.get();
         }

@@ -1,5 +1,6 @@
 package dev.legate.federation.write;
 
+import dev.legate.federation.proto.Attempt;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -45,19 +46,19 @@ public final class SiteCalls {
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final MethodTable methods = new MethodTable();
+  private final Attempts attempts; private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher) {
+      ProjectWatcher watcher, Attempts attempts) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
-    this.watcher = watcher;
+    this.watcher = watcher; this.attempts = attempts;
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
     transport.register(
@@ -74,31 +75,31 @@ public final class SiteCalls {
   /** See {@link dev.legate.federation.Federation#call}. */
   @CanIgnoreReturnValue
   public <Q extends Message, R extends Message> R call(
-      String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
+      String callee, long projectId, String requestId, SiteMethod<Q, R> method, Q request, String... subjects) {
     BytesValue body =
         transport.sendToLocalHolder(
-            projectId, START_CALL, createRequest(callee, method, request, List.of(subjects)));
+            projectId, START_CALL, createRequest(callee, requestId, method, request, List.of(subjects)));
     return Messages.parse(method.responseParser(), body.getValue());
   }
 
   /** Returns when each site has applied what the other had of the project. */
   public void synchronize(String callee, long projectId, String... subjects) {
-    call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
+    call(callee, projectId, /* requestId= */ "", SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
   }
 
   CallRequest createRequest(
-      String callee, SiteMethod<?, ?> method, Message request, List<String> subjects) {
+      String callee, String requestId, SiteMethod<?, ?> method, Message request, List<String> subjects) {
     return CallRequest.newBuilder()
         .setMethod(method.name())
         .setBody(request.toByteString())
         .setCaller(site.name())
         .setCallee(callee)
-        .addAllSubjects(subjects)
+        .addAllSubjects(subjects).setAttempt(Attempt.newBuilder().setRequestId(requestId))
         .build();
   }
 
   OutgoingCall openCall(String callee, long projectId) {
-    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, callee, projectId);
+    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, attempts, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -127,7 +128,7 @@ public final class SiteCalls {
     }
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
-      response.setBody(runOrRelay(projectId, request));
+      attempts.admitAttempt(projectId, request.getAttempt()); response.setBody(runOrRelay(projectId, request));
     } catch (RefusedException e) {
       response.setRefusal(e.getRefusal());
     }

@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import dev.legate.federation.RepeatableIds;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -106,7 +107,7 @@ public final class RequestContext {
     }
     String identity =
         String.join("\n", Long.toString(principal.id()), http.req().getMethod(), http.path(), key);
-    return Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, 32);
+    return RepeatableIds.deriveId(identity);
   }
 
   public String pathParam(String name) {

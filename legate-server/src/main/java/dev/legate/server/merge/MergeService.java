@@ -167,7 +167,7 @@ public final class MergeService {
           .ifPresent(plan -> sendRequest(projectId, plan));
       outcome = "merged";
     } catch (RefusedException e) {
-      outcome = "refused";
+      federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal()); outcome = "refused";
       throw e;
     } finally {
       sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));
@@ -219,9 +219,7 @@ public final class MergeService {
       startHandoff(projectId, plan.request().getReleasedScope(), plan.targetOwner());
     }
     requireAccepted(
-        federation.call(
-            plan.targetOwner(),
-            projectId,
+        federation.callToWrite(plan.targetOwner(), projectId, plan.request().getRequestId(),
             MergeExecutor.METHOD,
             plan.request(),
             Scopes.ofReview(plan.request().getNumber())));
