@@ -101,6 +101,37 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Verification"}}
         default: {$ref: "#/components/responses/Error"}
+  /rescue-notices:
+    get:
+      operationId: listRescueNotices
+      summary: List the caller's pushes that a retired site delivered to rescue refs
+      tags: [Sites]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    project: {type: string}
+                    site: {type: string}
+                    ref: {type: string}
+                    rescueRef: {type: string}
+                    objectId: {type: string}
+                    time: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dismissRescueNotices
+      summary: Dismiss all of the caller's rescue notices. The rescue refs stay
+      tags: [Sites]
+      x-access: authenticated
+      responses:
+        "204": {description: Dismissed}
+        default: {$ref: "#/components/responses/Error"}
   /recovery:
     post:
       operationId: startRecovery

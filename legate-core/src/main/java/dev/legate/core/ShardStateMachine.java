@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.site.Retirement;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.legate.core.kv.MutableTables;
@@ -94,7 +95,8 @@ public final class ShardStateMachine {
       case INSTALL_SNAPSHOT ->
           ProjectSnapshots.install(
               buffer, site, command.getProjectId(), command.getInstallSnapshot());
-      case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
+      case DEQUEUE_RESCUE_NOTICE -> Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
+case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command.getProjectId());
       default -> {
         return writeRecord(tables, command);

@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -25,6 +26,9 @@ public final class ShardView {
   /** Keyed by (time of the oldest retained record, project ID). */
   public static final Table<Long> OLDEST_RECORDS = Table.ofLongs(0x93);
 
+  /** Keyed by (project ID, retired site, sequence number, rescue ref). */
+  public static final Table<RescueNotice> QUEUED_RESCUE_NOTICES = Table.ofMessages(0x9a, RescueNotice.parser());
+
   private final Tables tables;
 
   public ShardView(KeyValueReader reader) {
@@ -34,6 +38,11 @@ public final class ShardView {
   /** Returns the IDs of projects with records that {@code peer} has not acknowledged. */
   public List<Long> listPendingProjects(String peer) {
     return tables.list(PENDING_PROJECTS, Key.of(peer));
+  }
+
+  /** Returns the first rescue notices that have yet to be copied to the catalog. */
+  public List<RescueNotice> listQueuedRescueNotices(int limit) {
+    return tables.listRange(QUEUED_RESCUE_NOTICES, Key.EMPTY, Key.EMPTY, ScanOrder.ASCENDING, limit);
   }
 
   /** Returns the IDs of projects with a stream fault. */

@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.write.Attempts;
 import com.google.common.base.Stopwatch;
@@ -97,7 +98,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     leaseDefaults.start();
     monitor.start();
     verifier.start();
-    recovery.start();
+    recovery.start(); new RescueNotifier(site).start();
   }
 
   @Override
@@ -114,6 +115,8 @@ public final class FederationNode implements Federation, AutoCloseable {
   public List<String> sites() {
     return site.topology().listActiveSites();
   }
+
+@Override public boolean hasRetiredSites() { return !site.topology().listRetiredSites().isEmpty(); }
 
   @Override
   public List<PeerState> peers() {

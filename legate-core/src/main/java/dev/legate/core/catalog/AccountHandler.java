@@ -1,5 +1,6 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -24,6 +25,9 @@ import java.util.Set;
 /** Evaluates the commands for users, organizations and credentials. */
 final class AccountHandler {
   private static final int MAX_CREDENTIAL_COUNT = 1000;
+
+/** Bounds the record that dismisses the notices of one user. */
+private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
 
   private final CatalogTransaction transaction;
   private final CatalogView catalog;
@@ -154,6 +158,16 @@ final class AccountHandler {
         && catalog.listSshKeys(userId).stream().noneMatch(key -> key.getId() == issuerId)) {
       throw new RefusedException(Code.FORBIDDEN, "credential %d was revoked".formatted(issuerId));
     }
+  }
+
+  void putRescueNotice(RescueNotice notice) {
+    if (catalog.findAccount(notice.getUserId()).isPresent() && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT) {
+      transaction.put(CatalogChange.newBuilder().setRescueNotice(notice));
+    }
+  }
+
+  void dismissRescueNotices(long userId) {
+    catalog.listRescueNotices(userId).forEach(notice -> transaction.remove(CatalogChange.newBuilder().setRescueNotice(notice)));
   }
 
   private long createAccount(Account.Builder account) {

@@ -1,5 +1,6 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.AccessToken;
@@ -56,7 +57,10 @@ final class CatalogTables {
   /** Keyed by (grantee ID, owner, name), so that a page of a user's projects needs no sort. */
   static final Table<Project> PROJECTS_BY_GRANTEE = Table.ofMessages(0x55, Project.parser());
 
-  private CatalogTables() {}
+  /** Keyed by (user ID, project ID, rescue ref), so that the latest push to a ref replaces the others. */
+ static final Table<RescueNotice> RESCUE_NOTICES = Table.ofMessages(0x5a, RescueNotice.parser());
+
+private CatalogTables() {}
 
   static Key createNameKey(String name) {
     return Key.of(CatalogNames.normalize(name));

@@ -1,5 +1,6 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -123,7 +124,9 @@ public final class CatalogView {
     return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
   }
 
-  public List<SshKey> listSshKeys(long userId) {
+  public List<RescueNotice> listRescueNotices(long userId) { return tables.list(CatalogTables.RESCUE_NOTICES, Key.of(userId)); }
+
+public List<SshKey> listSshKeys(long userId) {
     return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -122,7 +123,12 @@ final class CatalogWriter {
       case TEAM -> listRows(change.getTeam());
       case MEMBERSHIP -> listRows(change.getMembership());
       case PROJECT -> listProjectRows(change.getProject());
-      case GRANT -> listGrantRows(change.getGrant());
+      case RESCUE_NOTICE -> {
+ RescueNotice notice = change.getRescueNotice();
+ Key key = Key.of(notice.getUserId()).add(notice.getProjectId()).add(notice.getRescueRef());
+ yield List.of(new Row<>(CatalogTables.RESCUE_NOTICES, key, notice));
+}
+case GRANT -> listGrantRows(change.getGrant());
       case ENTITY_NOT_SET ->
           throw new InvariantViolationException(
               "unknown kind of catalog entity; upgrade this site");

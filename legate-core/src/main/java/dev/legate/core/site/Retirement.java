@@ -1,5 +1,10 @@
 package dev.legate.core.site;
 
+import dev.legate.core.proto.RescueNotice;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.ShardView;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -55,7 +60,7 @@ public final class Retirement {
   }
 
   /** Rewrites a retired site's late record as a record of the primary that conflicts with none. */
-  public static void rescue(CommandContext context, ProjectRecord record) {
+  public static void rescue(MutableTables tables, CommandContext context, ProjectRecord record) {
     Membership.emit(
         context,
         record.getOrigin(),
@@ -64,13 +69,28 @@ public final class Retirement {
       if (change.hasRef() && !change.getRef().getNewId().isEmpty()) {
         String name = chooseRescueName(context.view(), record, change.getRef().getName());
         Refs.update(
-            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
+            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId()); enqueueNotice(tables, context, record, change.getRef(), name);
       } else if (change.hasReview()) {
         ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject()) {
         context.emit(change);
       }
     }
+  }
+
+  public static void dequeueNotice(MutableTables tables, RescueNotice notice) {
+    tables.withProject(ShardView.SHARD_TABLES_ID).delete(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice));
+  }
+
+  private static void enqueueNotice(MutableTables tables, CommandContext context, ProjectRecord record, RefChange change, String rescueRef) {
+    RescueNotice notice = RescueNotice.newBuilder().setUserId(record.getActor().getUserId()).setProjectId(record.getProjectId())
+        .setSite(record.getOrigin()).setSequence(record.getSequence()).setRef(change.getName()).setRescueRef(rescueRef)
+        .setObjectId(change.getNewId()).setRescuedAtMillis(context.timeMillis()).build();
+    tables.withProject(ShardView.SHARD_TABLES_ID).put(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice), notice);
+  }
+
+  private static Key createQueueKey(RescueNotice notice) {
+    return Key.of(notice.getProjectId()).add(notice.getSite()).add(notice.getSequence()).add(notice.getRescueRef());
   }
 
   private static String chooseRescueName(ProjectView view, ProjectRecord record, String refName) {

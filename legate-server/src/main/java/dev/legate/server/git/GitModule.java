@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.http.Routes;
@@ -17,7 +18,7 @@ public final class GitModule {
       GitConfig config,
       SiteCluster cluster,
       Federation federation,
-      ReviewUploads uploads,
+      ReviewUploads uploads, RescueNotices rescueNotices,
       MeterRegistry meters) {
     CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
     FunctionCounter.builder(
@@ -28,7 +29,7 @@ public final class GitModule {
     AdmissionControl admission = new AdmissionControl(config, meters);
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
-    pushes = new PushService(cluster, federation, uploads, listings, admission, meters);
+    pushes = new PushService(cluster, federation, uploads, rescueNotices, listings, admission, meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
   }
 

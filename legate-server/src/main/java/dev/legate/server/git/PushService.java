@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -51,7 +52,7 @@ public final class PushService {
 
   private final SiteCluster cluster;
   private final Federation federation;
-  private final ReviewUploads uploads;
+  private final ReviewUploads uploads; private final RescueNotices rescueNotices;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final AdmissionControl admission;
@@ -62,13 +63,13 @@ public final class PushService {
   PushService(
       SiteCluster cluster,
       Federation federation,
-      ReviewUploads uploads,
+      ReviewUploads uploads, RescueNotices rescueNotices,
       RefListingCache listings,
       AdmissionControl admission,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
-    this.uploads = uploads;
+    this.uploads = uploads; this.rescueNotices = rescueNotices;
     this.listings = listings;
     this.admission = admission;
     messages = new PushMessages(federation);
@@ -118,7 +119,7 @@ public final class PushService {
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
-    report.writeTo(output);
+    report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl())); report.writeTo(output);
   }
 
   /**

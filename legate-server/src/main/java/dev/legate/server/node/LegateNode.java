@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.site.RescueNotices;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -105,12 +106,12 @@ public final class LegateNode implements AutoCloseable {
 
     CatalogModule catalog =
         closeOnStop(new CatalogModule(config.catalog(), cluster, federation, meters, clock));
-    DiffService diffs = new DiffService();
+    RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer(), federation); DiffService diffs = new DiffService();
     ReviewModule reviews =
         closeOnStop(
             new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
     GitModule git =
-        new GitModule(config.git(), cluster, federation, reviews.services().uploads(), meters);
+        new GitModule(config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, meters);
     WebhookModule webhooks =
         closeOnStop(
             new WebhookModule(
@@ -149,8 +150,8 @@ public final class LegateNode implements AutoCloseable {
     webhooks.registerRoutes(routes);
     audit.registerRoutes(routes);
     reviews.registerRoutes(routes);
-    web.registerRoutes(routes, catalog, reviews, webhooks.service(), audit.log());
-    new SiteModule(cluster, federation, catalog.catalog()).registerRoutes(routes);
+    web.registerRoutes(routes, catalog, reviews, webhooks.service(), audit.log(), rescueNotices);
+    new SiteModule(cluster, federation, catalog.catalog(), rescueNotices).registerRoutes(routes);
 
     AccessControl accessControl =
         new AccessControl(catalog.authenticator(), catalog.authorizer(), catalog.sessions());

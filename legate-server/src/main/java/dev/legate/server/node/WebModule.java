@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.AuditLog;
@@ -63,12 +64,12 @@ final class WebModule implements AutoCloseable {
       CatalogModule catalog,
       ReviewModule reviews,
       WebhookService webhooks,
-      AuditLog auditLog) {
+      AuditLog auditLog, RescueNotices rescueNotices) {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
     registerCatalogPages(routes, catalog);
     registerCodePages(new CodeRoutes(routes, cluster));
-    registerReviewPages(routes, reviews);
+    registerReviewPages(routes, reviews); new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
     new ReplicationState(cluster, pages).registerRoutes(routes);
     new WebhookPages(webhooks, pages).registerRoutes(routes);
     new LeasePages(cluster, pages).registerRoutes(routes);
@@ -107,7 +108,7 @@ final class WebModule implements AutoCloseable {
     ReviewServices services = reviews.services();
     ReviewDiffs reviewDiffs = new ReviewDiffs(services.ranges(), diffs);
     ThreadLoader threads = new ThreadLoader(services.anchors(), services.ranges(), diffs);
-    new SearchPages(reviews.search(), pages).registerRoutes(routes);
+    
     new ConversationPages(services.store(), reviews.mergeChecker(), threads, pages)
         .registerRoutes(routes);
     new FilePages(

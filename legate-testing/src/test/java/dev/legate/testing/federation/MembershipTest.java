@@ -1,5 +1,10 @@
 package dev.legate.testing.federation;
 
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.client.StockGit;
+import java.util.Map;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +22,9 @@ import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
-class MembershipTest {
+class MembershipTest { private static final String NOTICES_PATH = "/api/legate/v1/rescue-notices"; private static final String RESCUE_REF = "refs/rescue/bangalore/heads/topic";
+
+
   @Test
   void addedSiteCatchesUpFromSnapshotsAndReachesOtherReplicasThroughThePrimary() {
     try (TestCluster cluster =
@@ -78,7 +85,7 @@ class MembershipTest {
   }
 
   @Test
-  void undeliveredPushOfARetiredSiteBecomesARescueRef() throws IOException {
+  void undeliveredPushOfARetiredSiteBecomesARescueRefAndNotifiesItsAuthor(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite frankfurt = cluster.primary();
       TestSite bangalore = cluster.replica();
@@ -113,9 +120,22 @@ class MembershipTest {
           "rescue",
           () ->
               lateId.equals(
-                  primary.listRefs("refs/rescue/").get("refs/rescue/bangalore/heads/topic")));
+                  primary.listRefs("refs/rescue/").get(RESCUE_REF)));
       assertThat(primary.fetch(List.of(lateId), List.of()).verify()).contains(lateId);
       branch.verifyContent(frankfurt);
+      waitUntil("rescue notice", () -> !frankfurt.api(user).get(NOTICES_PATH).isEmpty());
+      assertThat(frankfurt.api(user).get(NOTICES_PATH).findValuesAsText("objectId")).containsExactly(lateId.name());
+      assertThat(frankfurt.api(cluster.admin()).get(NOTICES_PATH)).isEmpty();
+      StockGit git = StockGit.init(directory, frankfurt.remoteUrl(user, project));
+      git.commitFile("a.txt", "text", "Add a file");
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/first").requireSuccess().stderr()).contains(RESCUE_REF);
+      WebSession session = WebSession.signIn(frankfurt.url(), user.token());
+      assertThat(session.get("/").body()).contains(RESCUE_REF);
+
+      session.post("/-/rescue-notices/dismiss", Map.of("_csrf", session.readCsrfToken("/")));
+      assertThat(session.get("/").body()).doesNotContain(RESCUE_REF);
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").requireSuccess().stderr()).doesNotContain(RESCUE_REF);
+
       TrackedBranch probe = new TrackedBranch(user, project, "bangalore/probe");
       waitUntil(
           "read-only replica",

@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.site.RescueNotices;
 import dev.legate.core.RefusedException;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -17,20 +18,20 @@ import java.util.Map;
 public final class SearchPages {
   private static final String DEFAULT_QUERY = "is:open";
 
-  private final ReviewSearch search;
+  private final ReviewSearch search; private final RescueNotices rescueNotices;
   private final PageRenderer pages;
 
   private interface Searcher {
     SearchResult search(String query, int offset);
   }
 
-  public SearchPages(ReviewSearch search, PageRenderer pages) {
-    this.search = search;
+  public SearchPages(ReviewSearch search, RescueNotices rescueNotices, PageRenderer pages) {
+    this.search = search; this.rescueNotices = rescueNotices;
     this.pages = pages;
   }
 
   public void registerRoutes(Routes routes) {
-    routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard);
+    routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard); routes.post("/-/rescue-notices/dismiss", AccessRule.AUTHENTICATED, this::dismissRescueNotices);
     routes.get(
         "/pulls",
         AccessRule.AUTHENTICATED,
@@ -54,10 +55,12 @@ public final class SearchPages {
     pages.render(
         request,
         "review/dashboard",
-        Map.of("dashboard", search.loadDashboard(request.principal())));
+        Map.of("dashboard", search.loadDashboard(request.principal()), "rescueNotices", rescueNotices.listNotices(request.principal())));
   }
 
-  private void showResults(RequestContext request, String template, Searcher searcher) {
+  private void dismissRescueNotices(RequestContext request) { rescueNotices.dismissNotices(request.principal(), request.requestId()); pages.redirect(request, "/"); }
+
+private void showResults(RequestContext request, String template, Searcher searcher) {
     Form form = Form.fromQuery(request);
     String query = form.has("q") ? form.getTrimmed("q") : DEFAULT_QUERY;
     int offset = Slice.getOffset(request);

@@ -1,0 +1,53 @@
+package dev.legate.federation.admin;
+
+import dev.legate.cluster.ShardLocation;
+import java.util.function.Function;
+import dev.legate.core.proto.RescueNotice;
+import java.time.Duration;
+import java.util.List;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.RefusedException;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.cluster.ShardHandle;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import dev.legate.core.proto.Command;
+
+/** Copies rescue notices from the shards to the catalog, where every node of every site reads them. */
+public final class RescueNotifier {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_NOTICES_PER_POLL = 200;
+
+  private final LocalSite site;
+
+  public RescueNotifier(LocalSite site) {
+    this.site = site;
+  }
+
+  public void start() {
+    site.tasks().repeat("publish rescue notices", POLL_INTERVAL, this::publishNotices);
+  }
+
+  private void publishNotices() {
+    if (site.topology().listRetiredSites().isEmpty()) {
+      return;
+    }
+    site.requireWritable();
+    site.cluster().listShards().stream().map(ShardLocation::shardId).filter(site.cluster()::isLeader).forEach(this::publishShardNotices);
+  }
+
+  private void publishShardNotices(int shardId) {
+    List<RescueNotice> notices;
+    try (ShardHandle shard = site.cluster().readShardStale(shardId)) {
+      notices = shard.view().listQueuedRescueNotices(MAX_NOTICES_PER_POLL);
+    }
+    // After a crash between the two steps, the request ID keeps a dismissed notice from returning.
+    submitAll(notices, notice -> site.newCommand(CATALOG_ID)
+        .setRequestId("rescue/%d/%d/%s".formatted(notice.getProjectId(), notice.getSequence(), notice.getRescueRef()))
+        .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
+    submitAll(notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));
+  }
+
+  private void submitAll(List<RescueNotice> notices, Function<RescueNotice, Command.Builder> createCommand) {
+    site.cluster().submitAll(notices.stream().map(createCommand).map(Command.Builder::build).toList()).forEach(RefusedException::requireAccepted);
+  }
+}

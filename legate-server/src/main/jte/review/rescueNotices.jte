@@ -1,0 +1,27 @@
+@import dev.legate.server.site.RescueNotices
+@import dev.legate.server.web.page.Page
+@import java.time.Instant
+@import java.util.List
+@param Page page
+@param List<RescueNotices.Entry> entries
+<section class="card">
+  <div class="card-header">
+    <h2 class="grow">Rescued pushes</h2>
+    @template.ui.form(page = page, action = "/-/rescue-notices/dismiss", disabled = !page.isPrimaryReachable(), content = @`
+      <button class="button small">Dismiss</button>
+    `)
+  </div>
+  <p class="card-body">A site was retired before it delivered these pushes, so they did not move their refs. Fetch what you need and push it again.</p>
+  <ul class="item-list">
+    @for(RescueNotices.Entry entry : entries)
+      <li>
+        <div class="grow">
+          <a href="/${entry.project()}">${entry.project()}</a>
+          <span class="ref">${entry.notice().getRef()}</span> is saved as
+          <span class="ref">${entry.notice().getRescueRef()}</span>
+          <div class="muted small">Arrived from ${entry.notice().getSite()} @template.ui.time(Instant.ofEpochMilli(entry.notice().getRescuedAtMillis()))</div>
+        </div>
+      </li>
+    @endfor
+  </ul>
+</section>
