@@ -37,7 +37,10 @@ boolean hasRetiredSites();
     return site.equals(site()) || getLinkTo(site).connected();
   }
 
-  /** Collects the outboxes of all shards of this site. Never crosses the link. */
+  /** Refuses while a restored site has yet to recover its later records from its peers. */
+void requireReadable();
+
+/** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus status();
 
   /** Returns the smallest reserves among the projects on this node that had reviews recently. */

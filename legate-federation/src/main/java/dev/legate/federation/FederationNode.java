@@ -133,6 +133,8 @@ public final class FederationNode implements Federation, AutoCloseable {
     return monitor.getStatus();
   }
 
+@Override public void requireReadable() { site.requireReadable(); }
+
   @Override
   public List<NumberReserve> listLowestReserves(int limit) {
     return activity.listLowestReserves(limit);

@@ -49,7 +49,7 @@ public final class SiteCommand {
                 status.path("site").asText(),
                 status.path("role").asText(),
                 status.path("recovering").asBoolean()
-                    ? " is read-only until it has recovered from its peers"
+                    ? " is unavailable until it has recovered from its peers"
                     : ""));
     if (options.isJson()) {
       return;
@@ -187,7 +187,7 @@ public final class SiteCommand {
   void recoverSite(@Mixin ClientOptions options, @Mixin RestoreCountOption restoreCount)
       throws InterruptedException {
     options.createClient().post("/api/legate/v1/recovery", restoreCount.toBody());
-    options.getErr().println("The site is read-only until it has the records of all its peers.");
+    options.getErr().println("The site is unavailable until it has the records of all its peers.");
     options.printResult(
         awaitRecovery(options), "The site accepts writes again. Run `legate site verify` next.");
   }

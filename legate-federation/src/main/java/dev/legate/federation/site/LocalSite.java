@@ -118,17 +118,20 @@ public final class LocalSite {
     return cluster.catalog().local().find(RETIRED_KEY).isPresent();
   }
 
+  /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
+  public void requireReadable() {
+    if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
+      throw new RefusedException(Code.UNAVAILABLE,
+          "%s was restored from a backup and is unavailable until it has recovered its later records from %s".formatted(name(), String.join(", ", topology.listPeers())));
+    }
+  }
+
   /** Refuses unless this site may append to its own streams. */
   public void requireWritable() {
     if (isRecovering()) {
-      String condition =
-          topology.listPeers().isEmpty()
-              ? "an administrator has run `legate site recover --restores-since-backup COUNT`"
-              : "it has recovered its later records from "
-                  + String.join(", ", topology.listPeers());
-      throw new RefusedException(
-          Code.UNAVAILABLE,
-          "%s was restored from a backup and is read-only until %s".formatted(name(), condition));
+      requireReadable();
+      throw new RefusedException(Code.UNAVAILABLE,
+          "%s was restored from a backup and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`".formatted(name()));
     }
     if (isRetired()) {
       throw new RefusedException(

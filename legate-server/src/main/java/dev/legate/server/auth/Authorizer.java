@@ -26,7 +26,7 @@ public final class Authorizer {
    *     cannot read it, with no difference between the two; otherwise {@code FORBIDDEN}
    */
   public ProjectAccess authorize(
-      Principal principal, String owner, String name, Permission required) {
+      Principal principal, String owner, String name, Permission required) { requireSiteReadable();
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
             view.findProject(owner, name).flatMap(project -> findAccess(view, principal, project));
@@ -64,7 +64,10 @@ public final class Authorizer {
     return view.findProject(projectId).flatMap(project -> findAccess(view, principal, project));
   }
 
-  /** Returns the permission of a user who is not the caller, such as a reviewer. */
+  /** Refuses while the site has only the refs and permissions of its backup. */
+public void requireSiteReadable() { catalog.requireSiteReadable(); }
+
+/** Returns the permission of a user who is not the caller, such as a reviewer. */
   public Permission getPermission(Account user, Project project) {
     return new ProjectPermissions(catalog.view()).getPermission(user, project);
   }

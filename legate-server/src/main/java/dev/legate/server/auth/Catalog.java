@@ -67,7 +67,10 @@ public final class Catalog {
     return new CatalogView(cluster.catalog());
   }
 
-  /** Returns the catalog with every write that this site has acknowledged. */
+  /** See {@link Federation#requireReadable}. */
+void requireSiteReadable() { federation.requireReadable(); }
+
+/** Returns the catalog with every write that this site has acknowledged. */
   public CatalogView syncView() {
     return new CatalogView(cluster.syncCatalog());
   }

@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import com.google.common.collect.ImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.server.auth.Authenticator;
@@ -16,7 +17,10 @@ public final class AccessControl {
   public static final String CSRF_FIELD = "_csrf";
   public static final String CSRF_HEADER = "X-CSRF-Token";
 
-  private final Authenticator authenticator;
+  /** What users need to follow a recovery. Routes for site administrators also stay available. */
+private static final ImmutableSet<String> RECOVERY_PATHS = ImmutableSet.of("/api/legate/v1/status", "/api/legate/v1/sites", "/api/v3/user", "/metrics", "/logout");
+
+private final Authenticator authenticator;
   private final Authorizer authorizer;
   private final SessionService sessions;
 
@@ -38,7 +42,7 @@ public final class AccessControl {
     }
     switch (route.rule().kind()) {
       case PUBLIC -> {}
-      case AUTHENTICATED -> request.principal();
+      case AUTHENTICATED -> { request.principal(); if (!RECOVERY_PATHS.contains(route.path())) { authorizer.requireSiteReadable(); } }
       case SITE_ADMIN -> request.principal().requireSiteAdmin();
       case PROJECT, PROJECT_METADATA ->
           request.setAccess(

@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,8 +50,12 @@ class RestoreTest {
             new ContinuousPushes(List.of(liveSite), user, List.of(main.project()))) {
           pushes.awaitProgress();
           cluster.restoreSite(site, backup);
-          cluster.startSite(site);
-          waitUntil(
+          cluster.cutLink();
+cluster.startSite(site);
+assertThatThrownBy(() -> site.smartHttp(user, main.project()).listRefs()).hasMessageContaining("restored from a backup");
+assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status()).isEqualTo(503);
+cluster.healLink();
+waitUntil(
               "recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
           pushes.awaitProgress();
           pushes.stopAndVerify(List.of(liveSite));

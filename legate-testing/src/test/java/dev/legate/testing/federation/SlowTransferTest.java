@@ -1,0 +1,71 @@
+package dev.legate.testing.federation;
+
+import dev.legate.cli.local.network.EmulatedNetwork;
+import dev.legate.cli.local.network.NetworkConditions;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.net.URI;
+import java.io.IOException;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.cli.local.network.LinkProxy;
+import java.time.Duration;
+import dev.legate.testing.client.PushReport;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.cli.local.network.Route;
+
+class SlowTransferTest {
+  private static final int PACK_BYTES = 16 << 20;
+
+  @Test
+  void forwardOutlastsTheProgressTimeoutWhileItsPackAdvances() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).config("federation.progressTimeout", "6s")
+        // The pack needs eight seconds.
+        .bandwidth(PACK_BYTES).start()) {
+      TestUser user = cluster.createUser("asha");
+      TrackedBranch branch = new TrackedBranch(user, cluster.createProject(user), "frankfurt/data");
+
+      branch.tryPush(cluster.replica(), PACK_BYTES).requireAcknowledged();
+
+      cluster.sites().forEach(branch::verifyContent);
+    }
+  }
+
+  @Test
+  void stalledPushIsDeliveredAfterLaterOnes() throws IOException {
+    TestCluster cluster = TestCluster.shared();
+    TestUser user = cluster.createUser("asha");
+    TestProject project = cluster.createProject(user);
+    TrackedBranch stalled = new TrackedBranch(user, project, "bangalore/stalled");
+    TrackedBranch later = new TrackedBranch(user, project, "bangalore/later");
+    Route upload = new Route("client", "bangalore");
+    NetworkConditions slow = new NetworkConditions(Duration.ZERO, 1_000_000, Set.of());
+    EmulatedNetwork network = new EmulatedNetwork(slow);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+
+    try (LinkProxy proxy = LinkProxy.start(network, new LinkProxy.Endpoint(new InetSocketAddress(loopback, 0),
+        new InetSocketAddress(loopback, cluster.replica().url().getPort()), upload, /* isWideArea= */ true))) {
+      TestSite throughProxy = new TestSite("bangalore", URI.create("http://127.0.0.1:" + proxy.getPort()), List.of());
+      CompletableFuture<PushReport> push = CompletableFuture.supplyAsync(() -> stalled.tryPush(throughProxy, PACK_BYTES), Thread::startVirtualThread);
+      later.push(cluster.replica());
+      cluster.awaitConvergence();
+      network.setConditions(slow.block(Set.of(upload)));
+      later.push(cluster.replica());
+      cluster.awaitConvergence();
+      later.verifyContent(cluster.primary());
+      assertThat(push).isNotDone();
+
+      network.setConditions(slow.withBandwidth(NetworkConditions.UNLIMITED_BANDWIDTH));
+      push.join().requireAcknowledged();
+    }
+    cluster.awaitConvergence();
+    stalled.verifyContent(cluster.primary());
+  }
+}
