@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.site.Retirement;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.legate.core.kv.MutableTables;
@@ -14,6 +13,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogRetention;
@@ -95,8 +95,9 @@ public final class ShardStateMachine {
       case INSTALL_SNAPSHOT ->
           ProjectSnapshots.install(
               buffer, site, command.getProjectId(), command.getInstallSnapshot());
-      case DEQUEUE_RESCUE_NOTICE -> Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
-case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
+      case DEQUEUE_RESCUE_NOTICE ->
+          Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
+      case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command.getProjectId());
       default -> {
         return writeRecord(tables, command);

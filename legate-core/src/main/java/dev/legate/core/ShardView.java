@@ -1,11 +1,11 @@
 package dev.legate.core;
 
-import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.TrimLog;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,7 +27,8 @@ public final class ShardView {
   public static final Table<Long> OLDEST_RECORDS = Table.ofLongs(0x93);
 
   /** Keyed by (project ID, retired site, sequence number, rescue ref). */
-  public static final Table<RescueNotice> QUEUED_RESCUE_NOTICES = Table.ofMessages(0x9a, RescueNotice.parser());
+  public static final Table<RescueNotice> QUEUED_RESCUE_NOTICES =
+      Table.ofMessages(0x9a, RescueNotice.parser());
 
   private final Tables tables;
 
@@ -42,7 +43,8 @@ public final class ShardView {
 
   /** Returns the first rescue notices that have yet to be copied to the catalog. */
   public List<RescueNotice> listQueuedRescueNotices(int limit) {
-    return tables.listRange(QUEUED_RESCUE_NOTICES, Key.EMPTY, Key.EMPTY, ScanOrder.ASCENDING, limit);
+    return tables.listRange(
+        QUEUED_RESCUE_NOTICES, Key.EMPTY, Key.EMPTY, ScanOrder.ASCENDING, limit);
   }
 
   /** Returns the IDs of projects with a stream fault. */

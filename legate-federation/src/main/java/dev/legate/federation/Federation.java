@@ -1,10 +1,10 @@
 package dev.legate.federation;
 
-import dev.legate.core.proto.Refusal;
 import com.google.protobuf.Message;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal;
 import java.util.List;
 
 /**
@@ -25,7 +25,7 @@ public interface Federation {
   /** Returns the sites that are not retired, in the order of joining. */
   List<String> sites();
 
-boolean hasRetiredSites();
+  boolean hasRetiredSites();
 
   /** Returns the links of this site: to each replica at the primary, to the primary elsewhere. */
   List<PeerState> peers();
@@ -38,9 +38,9 @@ boolean hasRetiredSites();
   }
 
   /** Refuses while a restored site has yet to recover its later records from its peers. */
-void requireReadable();
+  void requireReadable();
 
-/** Collects the outboxes of all shards of this site. Never crosses the link. */
+  /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus status();
 
   /** Returns the smallest reserves among the projects on this node that had reviews recently. */
@@ -83,7 +83,12 @@ void requireReadable();
 
   /** A {@link #call} that writes a record under {@code requestId}, and returns its result. */
   <Q extends Message> CommandResult callToWrite(
-      String site, long projectId, String requestId, SiteMethod<Q, CommandResult> method, Q request, String... subjects);
+      String site,
+      long projectId,
+      String requestId,
+      SiteMethod<Q, CommandResult> method,
+      Q request,
+      String... subjects);
 
   /**
    * Throws {@code OutcomeUnknownException} in place of {@code refusal} if an earlier attempt under

@@ -1,8 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.admin.RescueNotifier;
-import dev.legate.core.proto.Refusal;
-import dev.legate.federation.write.Attempts;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -10,7 +7,9 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal;
 import dev.legate.federation.admin.DigestExchange;
+import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
@@ -27,6 +26,7 @@ import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.federation.write.Attempts;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
@@ -44,7 +44,8 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
-  private final Attempts attempts; private final SiteCalls calls;
+  private final Attempts attempts;
+  private final SiteCalls calls;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
   private final CommandRouter router;
@@ -65,13 +66,20 @@ public final class FederationNode implements Federation, AutoCloseable {
     streams = new StreamScheduler(site, links, transport, meters);
     new StreamReceiver(site, watcher).registerMethods(transport);
 
-    attempts = new Attempts(site); calls =
+    attempts = new Attempts(site);
+    calls =
         new SiteCalls(
-            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher, attempts);
+            site,
+            transport,
+            streams,
+            new EarlyDelivery(site, transport, meters),
+            watcher,
+            attempts);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
-    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, attempts, meters);
+    router =
+        new CommandRouter(site, links, transport, calls, leaseSteps, initializer, attempts, meters);
     new ForwardReceiver(site, router, handoffs).registerMethods(calls);
 
     personalScopes = new PersonalScopes(site, links, router);
@@ -98,7 +106,8 @@ public final class FederationNode implements Federation, AutoCloseable {
     leaseDefaults.start();
     monitor.start();
     verifier.start();
-    recovery.start(); new RescueNotifier(site).start();
+    recovery.start();
+    new RescueNotifier(site).start();
   }
 
   @Override
@@ -116,7 +125,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     return site.topology().listActiveSites();
   }
 
-@Override public boolean hasRetiredSites() { return !site.topology().listRetiredSites().isEmpty(); }
+  @Override
+  public boolean hasRetiredSites() {
+    return !site.topology().listRetiredSites().isEmpty();
+  }
 
   @Override
   public List<PeerState> peers() {
@@ -133,7 +145,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     return monitor.getStatus();
   }
 
-@Override public void requireReadable() { site.requireReadable(); }
+  @Override
+  public void requireReadable() {
+    site.requireReadable();
+  }
 
   @Override
   public List<NumberReserve> listLowestReserves(int limit) {
@@ -182,11 +197,17 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> R call(
       String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
-    return calls.call(callee, projectId, /* requestId= */ "", method, request, subjects); }
+    return calls.call(callee, projectId, /* requestId= */ "", method, request, subjects);
+  }
 
   @Override
   public <Q extends Message> CommandResult callToWrite(
-      String callee, long projectId, String requestId, SiteMethod<Q, CommandResult> method, Q request, String... subjects) {
+      String callee,
+      long projectId,
+      String requestId,
+      SiteMethod<Q, CommandResult> method,
+      Q request,
+      String... subjects) {
     return calls.call(callee, projectId, requestId, method, request, subjects);
   }
 

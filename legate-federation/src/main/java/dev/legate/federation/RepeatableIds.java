@@ -1,8 +1,9 @@
 package dev.legate.federation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The request IDs that a client can send again. Every other ID belongs to a single attempt. */
 public final class RepeatableIds {

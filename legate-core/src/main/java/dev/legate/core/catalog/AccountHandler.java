@@ -1,6 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -17,6 +16,7 @@ import dev.legate.core.proto.CreateOrganization;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import java.util.List;
@@ -26,8 +26,8 @@ import java.util.Set;
 final class AccountHandler {
   private static final int MAX_CREDENTIAL_COUNT = 1000;
 
-/** Bounds the record that dismisses the notices of one user. */
-private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
+  /** Bounds the record that dismisses the notices of one user. */
+  private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
 
   private final CatalogTransaction transaction;
   private final CatalogView catalog;
@@ -161,13 +161,16 @@ private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
   }
 
   void putRescueNotice(RescueNotice notice) {
-    if (catalog.findAccount(notice.getUserId()).isPresent() && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT) {
+    if (catalog.findAccount(notice.getUserId()).isPresent()
+        && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT) {
       transaction.put(CatalogChange.newBuilder().setRescueNotice(notice));
     }
   }
 
   void dismissRescueNotices(long userId) {
-    catalog.listRescueNotices(userId).forEach(notice -> transaction.remove(CatalogChange.newBuilder().setRescueNotice(notice)));
+    catalog
+        .listRescueNotices(userId)
+        .forEach(notice -> transaction.remove(CatalogChange.newBuilder().setRescueNotice(notice)));
   }
 
   private long createAccount(Account.Builder account) {

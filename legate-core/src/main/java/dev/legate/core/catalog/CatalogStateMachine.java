@@ -33,8 +33,9 @@ public final class CatalogStateMachine {
       case ADD_SSH_KEY -> accounts.addSshKey(command.getAddSshKey());
       case DELETE_SSH_KEY -> accounts.deleteSshKey(command.getDeleteSshKey());
       case PUT_RESCUE_NOTICE -> accounts.putRescueNotice(command.getPutRescueNotice());
-case DISMISS_RESCUE_NOTICES -> accounts.dismissRescueNotices(command.getDismissRescueNotices());
-case CREATE_TEAM -> teams.createTeam(command.getCreateTeam());
+      case DISMISS_RESCUE_NOTICES ->
+          accounts.dismissRescueNotices(command.getDismissRescueNotices());
+      case CREATE_TEAM -> teams.createTeam(command.getCreateTeam());
       case UPDATE_TEAM -> teams.updateTeam(command.getUpdateTeam());
       case DELETE_TEAM -> teams.deleteTeam(command.getDeleteTeam());
       case PUT_MEMBERSHIP -> teams.putMembership(command.getPutMembership());

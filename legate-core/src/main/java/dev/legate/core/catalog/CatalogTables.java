@@ -1,6 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.AccessToken;
@@ -8,6 +7,7 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
@@ -57,10 +57,13 @@ final class CatalogTables {
   /** Keyed by (grantee ID, owner, name), so that a page of a user's projects needs no sort. */
   static final Table<Project> PROJECTS_BY_GRANTEE = Table.ofMessages(0x55, Project.parser());
 
-  /** Keyed by (user ID, project ID, rescue ref), so that the latest push to a ref replaces the others. */
- static final Table<RescueNotice> RESCUE_NOTICES = Table.ofMessages(0x5a, RescueNotice.parser());
+  /**
+   * Keyed by (user ID, project ID, rescue ref), so that the latest push to a ref replaces the
+   * others.
+   */
+  static final Table<RescueNotice> RESCUE_NOTICES = Table.ofMessages(0x5a, RescueNotice.parser());
 
-private CatalogTables() {}
+  private CatalogTables() {}
 
   static Key createNameKey(String name) {
     return Key.of(CatalogNames.normalize(name));

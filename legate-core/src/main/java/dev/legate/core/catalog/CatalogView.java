@@ -1,6 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -16,6 +15,7 @@ import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
@@ -124,9 +124,11 @@ public final class CatalogView {
     return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
   }
 
-  public List<RescueNotice> listRescueNotices(long userId) { return tables.list(CatalogTables.RESCUE_NOTICES, Key.of(userId)); }
+  public List<RescueNotice> listRescueNotices(long userId) {
+    return tables.list(CatalogTables.RESCUE_NOTICES, Key.of(userId));
+  }
 
-public List<SshKey> listSshKeys(long userId) {
+  public List<SshKey> listSshKeys(long userId) {
     return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.proto.RescueNotice;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -16,6 +15,7 @@ import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
@@ -124,11 +124,11 @@ final class CatalogWriter {
       case MEMBERSHIP -> listRows(change.getMembership());
       case PROJECT -> listProjectRows(change.getProject());
       case RESCUE_NOTICE -> {
- RescueNotice notice = change.getRescueNotice();
- Key key = Key.of(notice.getUserId()).add(notice.getProjectId()).add(notice.getRescueRef());
- yield List.of(new Row<>(CatalogTables.RESCUE_NOTICES, key, notice));
-}
-case GRANT -> listGrantRows(change.getGrant());
+        RescueNotice notice = change.getRescueNotice();
+        Key key = Key.of(notice.getUserId()).add(notice.getProjectId()).add(notice.getRescueRef());
+        yield List.of(new Row<>(CatalogTables.RESCUE_NOTICES, key, notice));
+      }
+      case GRANT -> listGrantRows(change.getGrant());
       case ENTITY_NOT_SET ->
           throw new InvariantViolationException(
               "unknown kind of catalog entity; upgrade this site");

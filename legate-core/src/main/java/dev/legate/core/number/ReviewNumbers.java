@@ -1,6 +1,5 @@
 package dev.legate.core.number;
 
-import dev.legate.core.proto.Refusal;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
@@ -13,6 +12,7 @@ import dev.legate.core.proto.NumberChange;
 import dev.legate.core.proto.NumberCursor;
 import dev.legate.core.proto.NumberRange;
 import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import java.util.List;
@@ -122,8 +122,14 @@ public final class ReviewNumbers {
     } else if (countNumbers(site.getOverflowNumbers()) > 0) {
       number = site.getOverflowNumbers().getStart();
     } else {
-      throw new RefusedException(Refusal.newBuilder().setCode(Code.UNAVAILABLE).setSubject(SUBJECT)
-.setMessage("%s has no review numbers until %s grants a block".formatted(site.getName(), view.state().getPrimary())).build());
+      throw new RefusedException(
+          Refusal.newBuilder()
+              .setCode(Code.UNAVAILABLE)
+              .setSubject(SUBJECT)
+              .setMessage(
+                  "%s has no review numbers until %s grants a block"
+                      .formatted(site.getName(), view.state().getPrimary()))
+              .build());
     }
     emit(context, site, NumberChange.newBuilder().setConsumed(number));
     return number;

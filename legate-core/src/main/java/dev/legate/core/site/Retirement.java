@@ -1,19 +1,19 @@
 package dev.legate.core.site;
 
-import dev.legate.core.proto.RescueNotice;
-import dev.legate.core.proto.RefChange;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.ShardView;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
@@ -69,7 +69,8 @@ public final class Retirement {
       if (change.hasRef() && !change.getRef().getNewId().isEmpty()) {
         String name = chooseRescueName(context.view(), record, change.getRef().getName());
         Refs.update(
-            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId()); enqueueNotice(tables, context, record, change.getRef(), name);
+            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
+        enqueueNotice(tables, context, record, change.getRef(), name);
       } else if (change.hasReview()) {
         ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject()) {
@@ -79,18 +80,38 @@ public final class Retirement {
   }
 
   public static void dequeueNotice(MutableTables tables, RescueNotice notice) {
-    tables.withProject(ShardView.SHARD_TABLES_ID).delete(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice));
+    tables
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .delete(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice));
   }
 
-  private static void enqueueNotice(MutableTables tables, CommandContext context, ProjectRecord record, RefChange change, String rescueRef) {
-    RescueNotice notice = RescueNotice.newBuilder().setUserId(record.getActor().getUserId()).setProjectId(record.getProjectId())
-        .setSite(record.getOrigin()).setSequence(record.getSequence()).setRef(change.getName()).setRescueRef(rescueRef)
-        .setObjectId(change.getNewId()).setRescuedAtMillis(context.timeMillis()).build();
-    tables.withProject(ShardView.SHARD_TABLES_ID).put(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice), notice);
+  private static void enqueueNotice(
+      MutableTables tables,
+      CommandContext context,
+      ProjectRecord record,
+      RefChange change,
+      String rescueRef) {
+    RescueNotice notice =
+        RescueNotice.newBuilder()
+            .setUserId(record.getActor().getUserId())
+            .setProjectId(record.getProjectId())
+            .setSite(record.getOrigin())
+            .setSequence(record.getSequence())
+            .setRef(change.getName())
+            .setRescueRef(rescueRef)
+            .setObjectId(change.getNewId())
+            .setRescuedAtMillis(context.timeMillis())
+            .build();
+    tables
+        .withProject(ShardView.SHARD_TABLES_ID)
+        .put(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice), notice);
   }
 
   private static Key createQueueKey(RescueNotice notice) {
-    return Key.of(notice.getProjectId()).add(notice.getSite()).add(notice.getSequence()).add(notice.getRescueRef());
+    return Key.of(notice.getProjectId())
+        .add(notice.getSite())
+        .add(notice.getSequence())
+        .add(notice.getRescueRef());
   }
 
   private static String chooseRescueName(ProjectView view, ProjectRecord record, String refName) {

@@ -46,7 +46,8 @@ public final class RecordReceiver {
   }
 
   public void rescue(CommandContext rescue) {
-    Retirement.rescue(context.tables(), rescue, record.toBuilder().clearChanges().addAllChanges(changes).build());
+    Retirement.rescue(
+        context.tables(), rescue, record.toBuilder().clearChanges().addAllChanges(changes).build());
   }
 
   public boolean isDuplicate() {

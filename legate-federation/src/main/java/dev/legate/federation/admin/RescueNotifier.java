@@ -1,18 +1,21 @@
 package dev.legate.federation.admin;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
-import java.util.function.Function;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RescueNotice;
+import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
-import dev.legate.core.proto.CatalogCommand;
-import dev.legate.core.RefusedException;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.cluster.ShardHandle;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import dev.legate.core.proto.Command;
+import java.util.function.Function;
 
-/** Copies rescue notices from the shards to the catalog, where every node of every site reads them. */
+/**
+ * Copies rescue notices from the shards to the catalog, where every node of every site reads them.
+ */
 public final class RescueNotifier {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_NOTICES_PER_POLL = 200;
@@ -32,7 +35,10 @@ public final class RescueNotifier {
       return;
     }
     site.requireWritable();
-    site.cluster().listShards().stream().map(ShardLocation::shardId).filter(site.cluster()::isLeader).forEach(this::publishShardNotices);
+    site.cluster().listShards().stream()
+        .map(ShardLocation::shardId)
+        .filter(site.cluster()::isLeader)
+        .forEach(this::publishShardNotices);
   }
 
   private void publishShardNotices(int shardId) {
@@ -41,13 +47,23 @@ public final class RescueNotifier {
       notices = shard.view().listQueuedRescueNotices(MAX_NOTICES_PER_POLL);
     }
     // After a crash between the two steps, the request ID keeps a dismissed notice from returning.
-    submitAll(notices, notice -> site.newCommand(CATALOG_ID)
-        .setRequestId("rescue/%d/%d/%s".formatted(notice.getProjectId(), notice.getSequence(), notice.getRescueRef()))
-        .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
-    submitAll(notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));
+    submitAll(
+        notices,
+        notice ->
+            site.newCommand(CATALOG_ID)
+                .setRequestId(
+                    "rescue/%d/%d/%s"
+                        .formatted(
+                            notice.getProjectId(), notice.getSequence(), notice.getRescueRef()))
+                .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
+    submitAll(
+        notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));
   }
 
-  private void submitAll(List<RescueNotice> notices, Function<RescueNotice, Command.Builder> createCommand) {
-    site.cluster().submitAll(notices.stream().map(createCommand).map(Command.Builder::build).toList()).forEach(RefusedException::requireAccepted);
+  private void submitAll(
+      List<RescueNotice> notices, Function<RescueNotice, Command.Builder> createCommand) {
+    site.cluster()
+        .submitAll(notices.stream().map(createCommand).map(Command.Builder::build).toList())
+        .forEach(RefusedException::requireAccepted);
   }
 }

@@ -71,7 +71,12 @@ public final class LeaseDefaults {
 
   public List<LeaseDefault> list(long organizationId) {
     return calls
-        .call(site.topology().getPrimary(), CATALOG_ID, /* requestId= */ "", LIST, Int64Value.of(organizationId))
+        .call(
+            site.topology().getPrimary(),
+            CATALOG_ID,
+            /* requestId= */ "",
+            LIST,
+            Int64Value.of(organizationId))
         .getDefaultsList();
   }
 

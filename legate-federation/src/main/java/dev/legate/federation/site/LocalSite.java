@@ -121,8 +121,10 @@ public final class LocalSite {
   /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
   public void requireReadable() {
     if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
-      throw new RefusedException(Code.UNAVAILABLE,
-          "%s was restored from a backup and is unavailable until it has recovered its later records from %s".formatted(name(), String.join(", ", topology.listPeers())));
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s was restored from a backup and is unavailable until it has recovered its later records from %s"
+              .formatted(name(), String.join(", ", topology.listPeers())));
     }
   }
 
@@ -130,8 +132,10 @@ public final class LocalSite {
   public void requireWritable() {
     if (isRecovering()) {
       requireReadable();
-      throw new RefusedException(Code.UNAVAILABLE,
-          "%s was restored from a backup and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`".formatted(name()));
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s was restored from a backup and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`"
+              .formatted(name()));
     }
     if (isRetired()) {
       throw new RefusedException(

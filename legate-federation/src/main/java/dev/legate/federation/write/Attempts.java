@@ -1,21 +1,22 @@
 package dev.legate.federation.write;
 
-import java.util.List;
-import dev.legate.federation.proto.Attempt;
-import java.util.UUID;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.federation.site.Messages;
-import dev.legate.core.proto.LocalMutation;
-import dev.legate.core.RefusedException;
-import java.time.Duration;
-import dev.legate.core.proto.Refusal;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import dev.legate.federation.RepeatableIds;
+import com.google.protobuf.Int64Value;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
-import com.google.protobuf.Int64Value;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.RepeatableIds;
+import dev.legate.federation.proto.Attempt;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Messages;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
 /**
  * Keeps a repeated request from being refused while an earlier attempt may still take effect at
  * another site. The caller stores each attempt before it sends it, and deletes it once answered.
@@ -43,9 +44,13 @@ public final class Attempts {
     }
     Function<ProjectView, List<String>> query = view -> listUnanswered(view, requestId);
     // A linearizable read would wait for an unavailable shard a second time.
-    List<String> attemptIds = refusal.getCode() == Code.UNAVAILABLE ? site.readStale(projectId, query) : site.read(projectId, query);
+    List<String> attemptIds =
+        refusal.getCode() == Code.UNAVAILABLE
+            ? site.readStale(projectId, query)
+            : site.read(projectId, query);
     if (!attemptIds.isEmpty()) {
-      throw new OutcomeUnknownException("an earlier attempt of this request may still take effect: " + refusal.getMessage());
+      throw new OutcomeUnknownException(
+          "an earlier attempt of this request may still take effect: " + refusal.getMessage());
     }
   }
 
@@ -53,13 +58,19 @@ public final class Attempts {
     String attemptId = UUID.randomUUID().toString();
     List<String> earlierIds = site.read(projectId, view -> listUnanswered(view, requestId));
     putEntries(projectId, UNANSWERED_PREFIX, List.of(requestId + " " + attemptId));
-    return Attempt.newBuilder().setRequestId(requestId).setId(attemptId).addAllSupersededIds(earlierIds).build();
+    return Attempt.newBuilder()
+        .setRequestId(requestId)
+        .setId(attemptId)
+        .addAllSupersededIds(earlierIds)
+        .build();
   }
 
   /** Deletes the attempt, and with {@code answered} also the attempts that it superseded. */
   void endAttempt(long projectId, Attempt attempt, boolean answered) {
-    Stream<String> supersededIds = answered ? attempt.getSupersededIdsList().stream() : Stream.empty();
-    site.writeLocal(projectId,
+    Stream<String> supersededIds =
+        answered ? attempt.getSupersededIdsList().stream() : Stream.empty();
+    site.writeLocal(
+        projectId,
         Stream.concat(Stream.of(attempt.getId()), supersededIds)
             .map(id -> LocalMutation.newBuilder().setKey(formatPrefix(attempt.getRequestId()) + id))
             .toArray(LocalMutation.Builder[]::new));
@@ -71,7 +82,9 @@ public final class Attempts {
       putEntries(projectId, SUPERSEDED_PREFIX, attempt.getSupersededIdsList());
     }
     if (!attempt.getId().isEmpty()
-        && site.read(projectId, view -> view.local().find(SUPERSEDED_PREFIX + attempt.getId()).isPresent())) {
+        && site.read(
+            projectId,
+            view -> view.local().find(SUPERSEDED_PREFIX + attempt.getId()).isPresent())) {
       throw new RefusedException(Code.UNAVAILABLE, "a repeat has superseded this request");
     }
   }
@@ -79,17 +92,25 @@ public final class Attempts {
   /** Also deletes the project's expired entries under {@code prefix}. */
   private void putEntries(long projectId, String prefix, List<String> names) {
     long nowMillis = site.clock().millis();
-    Stream<LocalMutation.Builder> deletions = site.readStale(projectId, view -> view.local().list(prefix)).entrySet().stream()
-        .filter(entry -> Messages.parse(Int64Value.parser(), entry.getValue()).getValue() < nowMillis - RETENTION.toMillis())
-        .map(entry -> LocalMutation.newBuilder().setKey(entry.getKey()));
-    site.writeLocal(projectId,
-        Stream.concat(deletions, names.stream().map(name -> LocalSite.put(prefix + name, Int64Value.of(nowMillis))))
+    Stream<LocalMutation.Builder> deletions =
+        site.readStale(projectId, view -> view.local().list(prefix)).entrySet().stream()
+            .filter(entry ->
+                Messages.parse(Int64Value.parser(), entry.getValue()).getValue()
+                    < nowMillis - RETENTION.toMillis())
+            .map(entry -> LocalMutation.newBuilder().setKey(entry.getKey()));
+    site.writeLocal(
+        projectId,
+        Stream.concat(
+                deletions,
+                names.stream().map(name -> LocalSite.put(prefix + name, Int64Value.of(nowMillis))))
             .toArray(LocalMutation.Builder[]::new));
   }
 
   private static List<String> listUnanswered(ProjectView view, String requestId) {
     String prefix = formatPrefix(requestId);
-    return view.local().list(prefix).keySet().stream().map(key -> key.substring(prefix.length())).toList();
+    return view.local().list(prefix).keySet().stream()
+        .map(key -> key.substring(prefix.length()))
+        .toList();
   }
 
   private static String formatPrefix(String requestId) {

@@ -1,18 +1,18 @@
 package dev.legate.federation.write;
 
-import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.proto.ReserveNumbers;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -43,7 +43,8 @@ public final class CommandRouter {
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
-  private final Attempts attempts; private final Timer forwardTimer;
+  private final Attempts attempts;
+  private final Timer forwardTimer;
 
   public CommandRouter(
       LocalSite site,
@@ -51,13 +52,16 @@ public final class CommandRouter {
       SiteTransport transport,
       SiteCalls calls,
       LeaseSteps leaseSteps,
-      ProjectInitializer initializer, Attempts attempts, MeterRegistry meters) {
+      ProjectInitializer initializer,
+      Attempts attempts,
+      MeterRegistry meters) {
     this.site = site;
     this.links = links;
     this.transport = transport;
     this.forwarder = new Forwarder(site, calls);
     this.leaseSteps = leaseSteps;
-    this.initializer = initializer; this.attempts = attempts;
+    this.initializer = initializer;
+    this.attempts = attempts;
     this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
@@ -185,9 +189,13 @@ public final class CommandRouter {
 
   /** A restore voids the site's blocks, and the primary replaces them only a moment later. */
   private boolean tryReserveNumbers(long projectId) {
-    ReserveNumbers.Builder reserve = ReserveNumbers.newBuilder().setSite(site.name()).setCount(ReviewNumbers.MINIMUM_RESERVE);
-    runPreparation(() -> execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
-    return site.read(projectId, view -> view.findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent());
+    ReserveNumbers.Builder reserve =
+        ReserveNumbers.newBuilder().setSite(site.name()).setCount(ReviewNumbers.MINIMUM_RESERVE);
+    runPreparation(() ->
+        execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
+    return site.read(
+        projectId,
+        view -> view.findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent());
   }
 
   private void acquireScopes(long projectId, List<String> scopes) {

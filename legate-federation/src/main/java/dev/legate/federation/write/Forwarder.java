@@ -49,7 +49,8 @@ final class Forwarder {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       CallResponse response =
           call.send(
-              calls.createRequest(peer, command.getRequestId(), FORWARD, forwarded.build(), subjects),
+              calls.createRequest(
+                  peer, command.getRequestId(), FORWARD, forwarded.build(), subjects),
               forwarded.getObjects().getFilesList());
       ForwardResult result = Messages.parse(ForwardResult.parser(), response.getBody());
       if (result.hasAccepted()) {

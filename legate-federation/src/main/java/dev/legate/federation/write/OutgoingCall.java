@@ -1,9 +1,5 @@
 package dev.legate.federation.write;
 
-import dev.legate.federation.proto.Attempt;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import dev.legate.federation.RepeatableIds;
 import com.google.common.collect.Sets;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
@@ -13,9 +9,11 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.federation.RepeatableIds;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
@@ -27,8 +25,10 @@ import dev.legate.federation.stream.StreamScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one call to another site. It ends as refused only if every attempt was
@@ -38,14 +38,16 @@ final class OutgoingCall {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** With these codes the callee has not evaluated the request. */
-  private static final Set<Code> TRANSIENT_CODES = Sets.immutableEnumSet(Code.UNAVAILABLE, Code.OVERLOADED);
+  private static final Set<Code> TRANSIENT_CODES =
+      Sets.immutableEnumSet(Code.UNAVAILABLE, Code.OVERLOADED);
 
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final Attempts attempts; private final String callee;
+  private final Attempts attempts;
+  private final String callee;
   private final long projectId;
   private BooleanSupplier connected = () -> false;
   private Deadline progressDeadline;
@@ -54,21 +56,24 @@ final class OutgoingCall {
   private boolean possiblyExecuted;
 
   /** Set while {@link Attempts} holds this call as unanswered. */
- private @Nullable Attempt attempt;
+  private @Nullable Attempt attempt;
 
   OutgoingCall(
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher, Attempts attempts, String callee,
+      ProjectWatcher watcher,
+      Attempts attempts,
+      String callee,
       long projectId) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
-    this.attempts = attempts; this.callee = callee;
+    this.attempts = attempts;
+    this.callee = callee;
     this.projectId = projectId;
     this.progressDeadline = Deadline.after(site.config().progressTimeout());
   }
@@ -80,7 +85,9 @@ final class OutgoingCall {
       if (response.hasRefusal()) {
         // The state that caused the refusal, such as a handoff, decides what the caller does next.
         boolean current = watcher.awaitRecords(projectId, response.getApplied(), connected);
-        if (current && !possiblyExecuted && !TRANSIENT_CODES.contains(response.getRefusal().getCode())) {
+        if (current
+            && !possiblyExecuted
+            && !TRANSIENT_CODES.contains(response.getRefusal().getCode())) {
           endAttempt(/* answered= */ true);
         }
         throw new RefusedException(response.getRefusal());
@@ -109,7 +116,10 @@ final class OutgoingCall {
     }
   }
 
-  RuntimeException toFailure(RefusedException refused) { if (!possiblyExecuted) { endAttempt(/* answered= */ false); }
+  RuntimeException toFailure(RefusedException refused) {
+    if (!possiblyExecuted) {
+      endAttempt(/* answered= */ false);
+    }
     return possiblyExecuted
         ? new OutcomeUnknownException(
             "%s may have received the request, but %s".formatted(callee, refused.getMessage()),
@@ -118,7 +128,8 @@ final class OutgoingCall {
   }
 
   private CallRequest addAttempt(CallRequest request) {
-    String requestId = request.getAttempt().getRequestId(); if (!RepeatableIds.isRepeatable(requestId)) {
+    String requestId = request.getAttempt().getRequestId();
+    if (!RepeatableIds.isRepeatable(requestId)) {
       return request;
     }
     if (attempt == null) {

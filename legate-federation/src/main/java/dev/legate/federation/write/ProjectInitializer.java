@@ -48,7 +48,12 @@ public final class ProjectInitializer {
   }
 
   public void initializeProject(long projectId) {
-    calls.call(site.topology().getPrimary(), projectId, /* requestId= */ "", INITIALIZE, Empty.getDefaultInstance());
+    calls.call(
+        site.topology().getPrimary(),
+        projectId,
+        /* requestId= */ "",
+        INITIALIZE,
+        Empty.getDefaultInstance());
   }
 
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */

@@ -1,6 +1,5 @@
 package dev.legate.federation.write;
 
-import dev.legate.federation.proto.Attempt;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -16,6 +15,7 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.MethodTable;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
@@ -46,19 +46,22 @@ public final class SiteCalls {
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final Attempts attempts; private final MethodTable methods = new MethodTable();
+  private final Attempts attempts;
+  private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher, Attempts attempts) {
+      ProjectWatcher watcher,
+      Attempts attempts) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
-    this.watcher = watcher; this.attempts = attempts;
+    this.watcher = watcher;
+    this.attempts = attempts;
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
     transport.register(
@@ -75,10 +78,17 @@ public final class SiteCalls {
   /** See {@link dev.legate.federation.Federation#call}. */
   @CanIgnoreReturnValue
   public <Q extends Message, R extends Message> R call(
-      String callee, long projectId, String requestId, SiteMethod<Q, R> method, Q request, String... subjects) {
+      String callee,
+      long projectId,
+      String requestId,
+      SiteMethod<Q, R> method,
+      Q request,
+      String... subjects) {
     BytesValue body =
         transport.sendToLocalHolder(
-            projectId, START_CALL, createRequest(callee, requestId, method, request, List.of(subjects)));
+            projectId,
+            START_CALL,
+            createRequest(callee, requestId, method, request, List.of(subjects)));
     return Messages.parse(method.responseParser(), body.getValue());
   }
 
@@ -88,18 +98,24 @@ public final class SiteCalls {
   }
 
   CallRequest createRequest(
-      String callee, String requestId, SiteMethod<?, ?> method, Message request, List<String> subjects) {
+      String callee,
+      String requestId,
+      SiteMethod<?, ?> method,
+      Message request,
+      List<String> subjects) {
     return CallRequest.newBuilder()
         .setMethod(method.name())
         .setBody(request.toByteString())
         .setCaller(site.name())
         .setCallee(callee)
-        .addAllSubjects(subjects).setAttempt(Attempt.newBuilder().setRequestId(requestId))
+        .addAllSubjects(subjects)
+        .setAttempt(Attempt.newBuilder().setRequestId(requestId))
         .build();
   }
 
   OutgoingCall openCall(String callee, long projectId) {
-    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, attempts, callee, projectId);
+    return new OutgoingCall(
+        site, transport, streams, earlyDelivery, watcher, attempts, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -128,7 +144,8 @@ public final class SiteCalls {
     }
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
-      attempts.admitAttempt(projectId, request.getAttempt()); response.setBody(runOrRelay(projectId, request));
+      attempts.admitAttempt(projectId, request.getAttempt());
+      response.setBody(runOrRelay(projectId, request));
     } catch (RefusedException e) {
       response.setRefusal(e.getRefusal());
     }

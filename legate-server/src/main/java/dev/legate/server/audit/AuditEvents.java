@@ -133,8 +133,12 @@ final class AuditEvents {
               .put("id", change.getTeam().getId())
               .put("team", formatTeam(change.getTeam()))
               .put("external_group", change.getTeam().getExternalGroup());
-      case RESCUE_NOTICE -> event.put("user", getName(change.getRescueNotice().getUserId())).put("project", getName(change.getRescueNotice().getProjectId())).put("ref", change.getRescueNotice().getRescueRef());
-case MEMBERSHIP -> putMembership(event, change.getMembership());
+      case RESCUE_NOTICE ->
+          event
+              .put("user", getName(change.getRescueNotice().getUserId()))
+              .put("project", getName(change.getRescueNotice().getProjectId()))
+              .put("ref", change.getRescueNotice().getRescueRef());
+      case MEMBERSHIP -> putMembership(event, change.getMembership());
       case PROJECT ->
           event
               .put("id", change.getProject().getId())

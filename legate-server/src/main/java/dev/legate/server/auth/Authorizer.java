@@ -26,7 +26,8 @@ public final class Authorizer {
    *     cannot read it, with no difference between the two; otherwise {@code FORBIDDEN}
    */
   public ProjectAccess authorize(
-      Principal principal, String owner, String name, Permission required) { requireSiteReadable();
+      Principal principal, String owner, String name, Permission required) {
+    requireSiteReadable();
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
             view.findProject(owner, name).flatMap(project -> findAccess(view, principal, project));
@@ -65,9 +66,11 @@ public final class Authorizer {
   }
 
   /** Refuses while the site has only the refs and permissions of its backup. */
-public void requireSiteReadable() { catalog.requireSiteReadable(); }
+  public void requireSiteReadable() {
+    catalog.requireSiteReadable();
+  }
 
-/** Returns the permission of a user who is not the caller, such as a reviewer. */
+  /** Returns the permission of a user who is not the caller, such as a reviewer. */
   public Permission getPermission(Account user, Project project) {
     return new ProjectPermissions(catalog.view()).getPermission(user, project);
   }

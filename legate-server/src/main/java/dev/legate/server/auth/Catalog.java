@@ -68,9 +68,11 @@ public final class Catalog {
   }
 
   /** See {@link Federation#requireReadable}. */
-void requireSiteReadable() { federation.requireReadable(); }
+  void requireSiteReadable() {
+    federation.requireReadable();
+  }
 
-/** Returns the catalog with every write that this site has acknowledged. */
+  /** Returns the catalog with every write that this site has acknowledged. */
   public CatalogView syncView() {
     return new CatalogView(cluster.syncCatalog());
   }

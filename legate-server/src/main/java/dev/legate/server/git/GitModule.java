@@ -1,10 +1,10 @@
 package dev.legate.server.git;
 
-import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUploads;
+import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.cpu.CpuScheduler;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,7 +18,8 @@ public final class GitModule {
       GitConfig config,
       SiteCluster cluster,
       Federation federation,
-      ReviewUploads uploads, RescueNotices rescueNotices,
+      ReviewUploads uploads,
+      RescueNotices rescueNotices,
       MeterRegistry meters) {
     CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
     FunctionCounter.builder(
@@ -29,7 +30,8 @@ public final class GitModule {
     AdmissionControl admission = new AdmissionControl(config, meters);
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
-    pushes = new PushService(cluster, federation, uploads, rescueNotices, listings, admission, meters);
+    pushes =
+        new PushService(cluster, federation, uploads, rescueNotices, listings, admission, meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
   }
 

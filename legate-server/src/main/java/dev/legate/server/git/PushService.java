@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -17,6 +16,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.PushRequest.RefCommand;
 import dev.legate.server.review.ReviewUploads;
+import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.Quarantine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -52,7 +52,8 @@ public final class PushService {
 
   private final SiteCluster cluster;
   private final Federation federation;
-  private final ReviewUploads uploads; private final RescueNotices rescueNotices;
+  private final ReviewUploads uploads;
+  private final RescueNotices rescueNotices;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final AdmissionControl admission;
@@ -63,13 +64,15 @@ public final class PushService {
   PushService(
       SiteCluster cluster,
       Federation federation,
-      ReviewUploads uploads, RescueNotices rescueNotices,
+      ReviewUploads uploads,
+      RescueNotices rescueNotices,
       RefListingCache listings,
       AdmissionControl admission,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
-    this.uploads = uploads; this.rescueNotices = rescueNotices;
+    this.uploads = uploads;
+    this.rescueNotices = rescueNotices;
     this.listings = listings;
     this.admission = admission;
     messages = new PushMessages(federation);
@@ -119,7 +122,8 @@ public final class PushService {
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
-    report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl())); report.writeTo(output);
+    report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
+    report.writeTo(output);
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.legate.server.http;
 
-import com.google.common.collect.ImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSet;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Permission;
@@ -18,9 +18,11 @@ public final class AccessControl {
   public static final String CSRF_HEADER = "X-CSRF-Token";
 
   /** What users need to follow a recovery. Routes for site administrators also stay available. */
-private static final ImmutableSet<String> RECOVERY_PATHS = ImmutableSet.of("/api/legate/v1/status", "/api/legate/v1/sites", "/api/v3/user", "/metrics", "/logout");
+  private static final ImmutableSet<String> RECOVERY_PATHS =
+      ImmutableSet.of(
+          "/api/legate/v1/status", "/api/legate/v1/sites", "/api/v3/user", "/metrics", "/logout");
 
-private final Authenticator authenticator;
+  private final Authenticator authenticator;
   private final Authorizer authorizer;
   private final SessionService sessions;
 
@@ -42,7 +44,12 @@ private final Authenticator authenticator;
     }
     switch (route.rule().kind()) {
       case PUBLIC -> {}
-      case AUTHENTICATED -> { request.principal(); if (!RECOVERY_PATHS.contains(route.path())) { authorizer.requireSiteReadable(); } }
+      case AUTHENTICATED -> {
+        request.principal();
+        if (!RECOVERY_PATHS.contains(route.path())) {
+          authorizer.requireSiteReadable();
+        }
+      }
       case SITE_ADMIN -> request.principal().requireSiteAdmin();
       case PROJECT, PROJECT_METADATA ->
           request.setAccess(

@@ -1,18 +1,16 @@
 package dev.legate.server.http;
 
-import dev.legate.federation.RepeatableIds;
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
+import dev.legate.federation.RepeatableIds;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;

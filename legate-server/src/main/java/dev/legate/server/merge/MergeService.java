@@ -167,7 +167,8 @@ public final class MergeService {
           .ifPresent(plan -> sendRequest(projectId, plan));
       outcome = "merged";
     } catch (RefusedException e) {
-      federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal()); outcome = "refused";
+      federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal());
+      outcome = "refused";
       throw e;
     } finally {
       sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));
@@ -219,7 +220,10 @@ public final class MergeService {
       startHandoff(projectId, plan.request().getReleasedScope(), plan.targetOwner());
     }
     requireAccepted(
-        federation.callToWrite(plan.targetOwner(), projectId, plan.request().getRequestId(),
+        federation.callToWrite(
+            plan.targetOwner(),
+            projectId,
+            plan.request().getRequestId(),
             MergeExecutor.METHOD,
             plan.request(),
             Scopes.ofReview(plan.request().getNumber())));

@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.site.RescueNotices;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -17,6 +16,7 @@ import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsModule;
 import dev.legate.server.repository.RepositoryRoutes;
+import dev.legate.server.site.RescueNotices;
 import dev.legate.server.site.SiteModule;
 import dev.legate.server.ssh.SshModule;
 import dev.legate.server.transfer.TransferRoutes;
@@ -106,12 +106,15 @@ public final class LegateNode implements AutoCloseable {
 
     CatalogModule catalog =
         closeOnStop(new CatalogModule(config.catalog(), cluster, federation, meters, clock));
-    RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer(), federation); DiffService diffs = new DiffService();
+    RescueNotices rescueNotices =
+        new RescueNotices(catalog.catalog(), catalog.authorizer(), federation);
+    DiffService diffs = new DiffService();
     ReviewModule reviews =
         closeOnStop(
             new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
     GitModule git =
-        new GitModule(config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, meters);
+        new GitModule(
+            config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, meters);
     WebhookModule webhooks =
         closeOnStop(
             new WebhookModule(

@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.site.RescueNotices;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.AuditLog;
@@ -9,6 +8,7 @@ import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
+import dev.legate.server.site.RescueNotices;
 import dev.legate.server.web.account.CredentialPages;
 import dev.legate.server.web.account.OidcPages;
 import dev.legate.server.web.account.SignInPages;
@@ -64,12 +64,14 @@ final class WebModule implements AutoCloseable {
       CatalogModule catalog,
       ReviewModule reviews,
       WebhookService webhooks,
-      AuditLog auditLog, RescueNotices rescueNotices) {
+      AuditLog auditLog,
+      RescueNotices rescueNotices) {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
     registerCatalogPages(routes, catalog);
     registerCodePages(new CodeRoutes(routes, cluster));
-    registerReviewPages(routes, reviews); new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
+    registerReviewPages(routes, reviews);
+    new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
     new ReplicationState(cluster, pages).registerRoutes(routes);
     new WebhookPages(webhooks, pages).registerRoutes(routes);
     new LeasePages(cluster, pages).registerRoutes(routes);
@@ -108,7 +110,7 @@ final class WebModule implements AutoCloseable {
     ReviewServices services = reviews.services();
     ReviewDiffs reviewDiffs = new ReviewDiffs(services.ranges(), diffs);
     ThreadLoader threads = new ThreadLoader(services.anchors(), services.ranges(), diffs);
-    
+
     new ConversationPages(services.store(), reviews.mergeChecker(), threads, pages)
         .registerRoutes(routes);
     new FilePages(

@@ -1,12 +1,13 @@
 package dev.legate.server.site;
 
-import dev.legate.server.http.Json;
-import java.time.Instant;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.server.http.Routes;
+import java.time.Instant;
+
 /** The caller's {@link RescueNotices}. */
 final class RescueNoticeRoutes {
   private static final String PATH = SiteModule.API_PATH + "/rescue-notices";
@@ -23,7 +24,8 @@ final class RescueNoticeRoutes {
   }
 
   private void listNotices(RequestContext request) {
-    request.respond(notices.listNotices(request.principal()).stream().map(RescueNoticeRoutes::toJson).toList());
+    request.respond(
+        notices.listNotices(request.principal()).stream().map(RescueNoticeRoutes::toJson).toList());
   }
 
   private void dismissNotices(RequestContext request) {
@@ -33,8 +35,12 @@ final class RescueNoticeRoutes {
 
   private static ObjectNode toJson(RescueNotices.Entry entry) {
     RescueNotice notice = entry.notice();
-    return Json.object().put("project", entry.project()).put("site", notice.getSite()).put("ref", notice.getRef())
-        .put("rescueRef", notice.getRescueRef()).put("objectId", notice.getObjectId())
+    return Json.object()
+        .put("project", entry.project())
+        .put("site", notice.getSite())
+        .put("ref", notice.getRef())
+        .put("rescueRef", notice.getRescueRef())
+        .put("objectId", notice.getObjectId())
         .put("time", Instant.ofEpochMilli(notice.getRescuedAtMillis()).toString());
   }
 }

@@ -1,15 +1,15 @@
 package dev.legate.server.site;
 
-import dev.legate.server.auth.TokenScope;
-import dev.legate.server.auth.Authorizer;
 import com.google.common.collect.Iterables;
-import dev.legate.server.auth.Catalog;
-import java.util.List;
+import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.federation.Federation;
-import java.util.ArrayList;
-import dev.legate.core.proto.CatalogCommand;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.TokenScope;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Tells users which of their pushes a retired site delivered too late to move their refs. */
 public final class RescueNotices {
@@ -35,13 +35,18 @@ public final class RescueNotices {
       return List.of();
     }
     return catalog.view().listRescueNotices(user.id()).stream()
-        .flatMap(notice -> authorizer.findAccess(user, notice.getProjectId()).map(access -> new Entry(access.fullName(), notice)).stream())
+        .flatMap(notice ->
+            authorizer
+                .findAccess(user, notice.getProjectId())
+                .map(access -> new Entry(access.fullName(), notice))
+                .stream())
         .toList();
   }
 
   public void dismissNotices(Principal user, String requestId) {
     user.requireScope(TokenScope.REPO);
-    catalog.execute(user.toActor(), CatalogCommand.newBuilder().setDismissRescueNotices(user.id()), requestId);
+    catalog.execute(
+        user.toActor(), CatalogCommand.newBuilder().setDismissRescueNotices(user.id()), requestId);
   }
 
   /** Returns the lines for the output of a push, or none. */
@@ -53,9 +58,13 @@ public final class RescueNotices {
     List<String> lines = new ArrayList<>();
     lines.add("A site was retired before it delivered these pushes of yours:");
     for (Entry entry : Iterables.limit(entries, MAX_PUSH_OUTPUT_COUNT)) {
-      lines.add("    %s in %s is saved as %s".formatted(entry.notice().getRef(), entry.project(), entry.notice().getRescueRef()));
+      lines.add(
+          "    %s in %s is saved as %s"
+              .formatted(entry.notice().getRef(), entry.project(), entry.notice().getRescueRef()));
     }
-    lines.add("Fetch what you need and push it again. Your dashboard lists all %d until you dismiss them:".formatted(entries.size()));
+    lines.add(
+        "Fetch what you need and push it again. Your dashboard lists all %d until you dismiss them:"
+            .formatted(entries.size()));
     lines.add("    " + baseUrl + "/");
     return lines;
   }

@@ -12,18 +12,25 @@ public final class SiteModule {
 
   private final SiteCluster cluster;
   private final FederationNode federation;
-  private final Catalog catalog; private final RescueNotices rescueNotices;
+  private final Catalog catalog;
+  private final RescueNotices rescueNotices;
 
-  public SiteModule(SiteCluster cluster, FederationNode federation, Catalog catalog, RescueNotices rescueNotices) {
+  public SiteModule(
+      SiteCluster cluster,
+      FederationNode federation,
+      Catalog catalog,
+      RescueNotices rescueNotices) {
     this.cluster = cluster;
     this.federation = federation;
-    this.catalog = catalog; this.rescueNotices = rescueNotices;
+    this.catalog = catalog;
+    this.rescueNotices = rescueNotices;
   }
 
   public void registerRoutes(Routes routes) {
     new SiteRoutes(federation, catalog).register(routes);
     new ReplicationRoutes(cluster, federation).register(routes);
-    new RescueNoticeRoutes(rescueNotices).register(routes); new LeaseRoutes(cluster, federation).register(routes);
+    new RescueNoticeRoutes(rescueNotices).register(routes);
+    new LeaseRoutes(cluster, federation).register(routes);
     new LeaseDefaultRoutes(federation.leaseDefaults(), catalog).register(routes);
   }
 }

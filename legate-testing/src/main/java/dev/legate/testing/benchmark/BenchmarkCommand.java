@@ -5,6 +5,7 @@ import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
+import dev.legate.testing.benchmark.federation.ReplicationBenchmark;
 import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
 import dev.legate.testing.benchmark.push.LargePushBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       LargePushBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,
+      ReplicationBenchmark.class,
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,
       NewBranchBenchmark.class,

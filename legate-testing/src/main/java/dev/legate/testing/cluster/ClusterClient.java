@@ -97,6 +97,22 @@ public sealed class ClusterClient permits TestCluster {
     }
   }
 
+  /** Returns the sum of a Prometheus metric over its labels and the nodes of {@code site}. */
+  public double sumMetric(TestSite site, String name) {
+    return site.nodes().stream().mapToDouble(node -> sumMetric(node, name)).sum();
+  }
+
+  public double sumMetric(TestNode node, String name) {
+    return node.api(admin)
+        .send("GET", "/metrics", null)
+        .requireSuccess()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(name + "{") || line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
   public void awaitReady(TestNode node) {
     awaitResponse(node.api(admin), "/api/v3/user", _ -> node.isReady());
   }

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.sumMetric;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,13 +34,13 @@ class BacklogTest {
       cluster.setBandwidth(40_000_000);
       cluster.healLink();
       waitUntil(
-          "half of the pack", () -> sumMetric(cluster, bangalore, SENT_BYTES) > PACK_BYTES * 0.6);
+          "half of the pack", () -> cluster.sumMetric(bangalore, SENT_BYTES) > PACK_BYTES * 0.6);
       cluster.cutLinkAndAwaitDetection();
       cluster.healLink();
       ProcessResult status = bangalore.runCli(user, "site", "status", "--wait").requireSuccess();
 
       assertThat(status.stderr()).contains("100%");
-      assertThat(sumMetric(cluster, bangalore, SENT_BYTES)).isLessThan(PACK_BYTES * 1.5);
+      assertThat(cluster.sumMetric(bangalore, SENT_BYTES)).isLessThan(PACK_BYTES * 1.5);
       branch.verifyContent(cluster.primary());
       waitUntil("outbox space", () -> branch.tryPush(bangalore, 1).isAcknowledged());
     }

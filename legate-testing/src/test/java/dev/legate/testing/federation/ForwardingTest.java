@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.sumMetric;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,13 +56,13 @@ class ForwardingTest {
   void largeForwardedPackCrossesTheLinkOnce() {
     branch.push(frankfurt);
     cluster.awaitConvergence();
-    double sentBefore = sumMetric(cluster, frankfurt, "legate_stream_sent_bytes_total");
+    double sentBefore = cluster.sumMetric(frankfurt, "legate_stream_sent_bytes_total");
 
     branch.tryPush(bangalore, LARGE_PUSH_BYTES).requireAcknowledged();
     cluster.awaitConvergence();
 
     cluster.sites().forEach(branch::verifyContent);
-    assertThat(sumMetric(cluster, frankfurt, "legate_stream_sent_bytes_total") - sentBefore)
+    assertThat(cluster.sumMetric(frankfurt, "legate_stream_sent_bytes_total") - sentBefore)
         .isPositive()
         .isLessThan(LARGE_PUSH_BYTES / 10.0);
   }

@@ -1,10 +1,5 @@
 package dev.legate.testing.federation;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import dev.legate.testing.client.WebSession;
-import dev.legate.testing.client.StockGit;
-import java.util.Map;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,18 +7,24 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-class MembershipTest { private static final String NOTICES_PATH = "/api/legate/v1/rescue-notices"; private static final String RESCUE_REF = "refs/rescue/bangalore/heads/topic";
-
+class MembershipTest {
+  private static final String NOTICES_PATH = "/api/legate/v1/rescue-notices";
+  private static final String RESCUE_REF = "refs/rescue/bangalore/heads/topic";
 
   @Test
   void addedSiteCatchesUpFromSnapshotsAndReachesOtherReplicasThroughThePrimary() {
@@ -85,7 +86,8 @@ class MembershipTest { private static final String NOTICES_PATH = "/api/legate/v
   }
 
   @Test
-  void undeliveredPushOfARetiredSiteBecomesARescueRefAndNotifiesItsAuthor(@TempDir Path directory) throws IOException {
+  void undeliveredPushOfARetiredSiteBecomesARescueRefAndNotifiesItsAuthor(@TempDir Path directory)
+      throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite frankfurt = cluster.primary();
       TestSite bangalore = cluster.replica();
@@ -116,25 +118,24 @@ class MembershipTest { private static final String NOTICES_PATH = "/api/legate/v
       cluster.healLink();
 
       SmartHttpClient primary = frankfurt.smartHttp(user, project);
-      waitUntil(
-          "rescue",
-          () ->
-              lateId.equals(
-                  primary.listRefs("refs/rescue/").get(RESCUE_REF)));
+      waitUntil("rescue", () -> lateId.equals(primary.listRefs("refs/rescue/").get(RESCUE_REF)));
       assertThat(primary.fetch(List.of(lateId), List.of()).verify()).contains(lateId);
       branch.verifyContent(frankfurt);
       waitUntil("rescue notice", () -> !frankfurt.api(user).get(NOTICES_PATH).isEmpty());
-      assertThat(frankfurt.api(user).get(NOTICES_PATH).findValuesAsText("objectId")).containsExactly(lateId.name());
+      assertThat(frankfurt.api(user).get(NOTICES_PATH).findValuesAsText("objectId"))
+          .containsExactly(lateId.name());
       assertThat(frankfurt.api(cluster.admin()).get(NOTICES_PATH)).isEmpty();
       StockGit git = StockGit.init(directory, frankfurt.remoteUrl(user, project));
       git.commitFile("a.txt", "text", "Add a file");
-      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/first").requireSuccess().stderr()).contains(RESCUE_REF);
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/first").requireSuccess().stderr())
+          .contains(RESCUE_REF);
       WebSession session = WebSession.signIn(frankfurt.url(), user.token());
       assertThat(session.get("/").body()).contains(RESCUE_REF);
 
       session.post("/-/rescue-notices/dismiss", Map.of("_csrf", session.readCsrfToken("/")));
       assertThat(session.get("/").body()).doesNotContain(RESCUE_REF);
-      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").requireSuccess().stderr()).doesNotContain(RESCUE_REF);
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").requireSuccess().stderr())
+          .doesNotContain(RESCUE_REF);
 
       TrackedBranch probe = new TrackedBranch(user, project, "bangalore/probe");
       waitUntil(

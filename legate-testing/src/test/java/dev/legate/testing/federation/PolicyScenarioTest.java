@@ -58,7 +58,8 @@ class PolicyScenarioTest {
   @Test
   void cutDuringHandoffsLeavesABoundedNumberOfScopesWithoutAWriter() {
     Map<String, Number> figures =
-        runScenario(new HandoffBenchmark(), "--branches=60", "--rate=25", "--duration=500ms");
+        runScenario(
+            new HandoffBenchmark(), "--branches=60", "--rate=25", "--rounds=1", "--duration=500ms");
 
     assertThat(figures.get("scopes without a writer").intValue())
         .isLessThanOrEqualTo(FederationConfig.defaults().leases().maxUnacknowledgedHandoffs());

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.sumMetric;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,10 +37,10 @@ class RelayTest {
           Collections.max(
               cluster.replica().nodes(),
               Comparator.comparingDouble(
-                  node -> sumMetric(cluster, node, "legate_stream_sent_bytes_total")));
+                  node -> cluster.sumMetric(node, "legate_stream_sent_bytes_total")));
 
       cluster.cutLink(leader);
-      waitUntil("relayed link", () -> sumMetric(cluster, leader, "legate_link_relayed") == 1);
+      waitUntil("relayed link", () -> cluster.sumMetric(leader, "legate_link_relayed") == 1);
       for (TrackedBranch branch : branches) {
         branch.tryPush(leader, LARGE_PUSH_BYTES).requireAcknowledged();
       }
@@ -55,7 +54,7 @@ class RelayTest {
       cluster.healLink(leader);
       cluster.healLink();
       cluster.awaitConvergence();
-      waitUntil("direct link", () -> sumMetric(cluster, leader, "legate_link_relayed") == 0);
+      waitUntil("direct link", () -> cluster.sumMetric(leader, "legate_link_relayed") == 0);
       branches.forEach(branch -> cluster.sites().forEach(branch::verifyContent));
     }
   }

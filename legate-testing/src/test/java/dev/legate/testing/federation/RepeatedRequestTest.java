@@ -1,16 +1,17 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestUser;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import dev.legate.testing.cluster.TestProject;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.legate.testing.cluster.TestSite;
-import dev.legate.testing.cluster.Endpoint;
+import org.junit.jupiter.api.Test;
 
 class RepeatedRequestTest {
   private final TestCluster cluster = TestCluster.shared();
@@ -18,17 +19,19 @@ class RepeatedRequestTest {
   private final TestUser user = cluster.createUser("asha");
   private final TestProject project = cluster.createProject(user);
 
-  private record Request(String method, String path, Map<String, String> body, int expectedStatus) {}
+  private record Request(
+      String method, String path, Map<String, String> body, int expectedStatus) {}
 
   @Test
   void repeatStaysUnknownUntilTheOwnerAnswersIt() {
     TrackedBranch target = new TrackedBranch(user, project, "frankfurt/target");
     target.push(cluster.primary());
-    List<Request> requests = List.of(
-        new Request("PATCH", openReview(target, "edited"), Map.of("title", "Edited"), 200),
-        new Request("PUT", openReview(target, "merged") + "/merge", Map.of(), 200),
-        new Request("POST", "/api/v3/user/repos", Map.of("name", "created"), 201),
-        new Request("POST", "/api/v3/user/repos", Map.of("name", project.name()), 422));
+    List<Request> requests =
+        List.of(
+            new Request("PATCH", openReview(target, "edited"), Map.of("title", "Edited"), 200),
+            new Request("PUT", openReview(target, "merged") + "/merge", Map.of(), 200),
+            new Request("POST", "/api/v3/user/repos", Map.of("name", "created"), 201),
+            new Request("POST", "/api/v3/user/repos", Map.of("name", project.name()), 422));
     cluster.awaitConvergence();
 
     cluster.cutLinkOneWay(cluster.primary(), bangalore);
@@ -47,14 +50,29 @@ class RepeatedRequestTest {
   }
 
   private String openReview(TrackedBranch target, String name) {
-    return project.apiPath("/pulls/" + target.fork("frankfurt/" + name)
-        .push(cluster.primary(), "review.create", "review.target=frankfurt/target").reviewNumbers().getFirst());
+    return project.apiPath(
+        "/pulls/"
+            + target
+                .fork("frankfurt/" + name)
+                .push(cluster.primary(), "review.create", "review.target=frankfurt/target")
+                .reviewNumbers()
+                .getFirst());
   }
 
   private List<Integer> sendAll(Endpoint endpoint, List<Request> requests, String keyPrefix) {
     return requests.stream()
-        .gather(Gatherers.mapConcurrent(requests.size(), request ->
-            endpoint.api(user).send(request.method(), request.path(), request.body(), Map.of("Idempotency-Key", keyPrefix + requests.indexOf(request))).status()))
+        .gather(
+            Gatherers.mapConcurrent(
+                requests.size(),
+                request ->
+                    endpoint
+                        .api(user)
+                        .send(
+                            request.method(),
+                            request.path(),
+                            request.body(),
+                            Map.of("Idempotency-Key", keyPrefix + requests.indexOf(request)))
+                        .status()))
         .toList();
   }
 }

@@ -1,9 +1,9 @@
 package dev.legate.testing.federation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -51,11 +51,13 @@ class RestoreTest {
           pushes.awaitProgress();
           cluster.restoreSite(site, backup);
           cluster.cutLink();
-cluster.startSite(site);
-assertThatThrownBy(() -> site.smartHttp(user, main.project()).listRefs()).hasMessageContaining("restored from a backup");
-assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status()).isEqualTo(503);
-cluster.healLink();
-waitUntil(
+          cluster.startSite(site);
+          assertThatThrownBy(() -> site.smartHttp(user, main.project()).listRefs())
+              .hasMessageContaining("restored from a backup");
+          assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status())
+              .isEqualTo(503);
+          cluster.healLink();
+          waitUntil(
               "recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
           pushes.awaitProgress();
           pushes.stopAndVerify(List.of(liveSite));

@@ -1,34 +1,39 @@
 package dev.legate.testing.federation;
 
-import dev.legate.cli.local.network.EmulatedNetwork;
-import dev.legate.cli.local.network.NetworkConditions;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.benchmark.federation.TrackedBranch;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.net.URI;
-import java.io.IOException;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.cli.local.network.LinkProxy;
-import java.time.Duration;
-import dev.legate.testing.client.PushReport;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.legate.testing.cluster.TestSite;
+
+import dev.legate.cli.local.network.EmulatedNetwork;
+import dev.legate.cli.local.network.LinkProxy;
+import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PushReport;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class SlowTransferTest {
   private static final int PACK_BYTES = 16 << 20;
 
   @Test
   void forwardOutlastsTheProgressTimeoutWhileItsPackAdvances() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).config("federation.progressTimeout", "6s")
-        // The pack needs eight seconds.
-        .bandwidth(PACK_BYTES).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config("federation.progressTimeout", "6s")
+            // The pack needs eight seconds.
+            .bandwidth(PACK_BYTES)
+            .start()) {
       TestUser user = cluster.createUser("asha");
       TrackedBranch branch = new TrackedBranch(user, cluster.createProject(user), "frankfurt/data");
 
@@ -50,10 +55,19 @@ class SlowTransferTest {
     EmulatedNetwork network = new EmulatedNetwork(slow);
     InetAddress loopback = InetAddress.getLoopbackAddress();
 
-    try (LinkProxy proxy = LinkProxy.start(network, new LinkProxy.Endpoint(new InetSocketAddress(loopback, 0),
-        new InetSocketAddress(loopback, cluster.replica().url().getPort()), upload, /* isWideArea= */ true))) {
-      TestSite throughProxy = new TestSite("bangalore", URI.create("http://127.0.0.1:" + proxy.getPort()), List.of());
-      CompletableFuture<PushReport> push = CompletableFuture.supplyAsync(() -> stalled.tryPush(throughProxy, PACK_BYTES), Thread::startVirtualThread);
+    try (LinkProxy proxy =
+        LinkProxy.start(
+            network,
+            new LinkProxy.Endpoint(
+                new InetSocketAddress(loopback, 0),
+                new InetSocketAddress(loopback, cluster.replica().url().getPort()),
+                upload,
+                /* isWideArea= */ true))) {
+      TestSite throughProxy =
+          new TestSite("bangalore", URI.create("http://127.0.0.1:" + proxy.getPort()), List.of());
+      CompletableFuture<PushReport> push =
+          CompletableFuture.supplyAsync(
+              () -> stalled.tryPush(throughProxy, PACK_BYTES), Thread::startVirtualThread);
       later.push(cluster.replica());
       cluster.awaitConvergence();
       network.setConditions(slow.block(Set.of(upload)));

@@ -1,6 +1,5 @@
 package dev.legate.server.web.review;
 
-import dev.legate.server.site.RescueNotices;
 import dev.legate.core.RefusedException;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -8,6 +7,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchResult;
+import dev.legate.server.site.RescueNotices;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
@@ -18,7 +18,8 @@ import java.util.Map;
 public final class SearchPages {
   private static final String DEFAULT_QUERY = "is:open";
 
-  private final ReviewSearch search; private final RescueNotices rescueNotices;
+  private final ReviewSearch search;
+  private final RescueNotices rescueNotices;
   private final PageRenderer pages;
 
   private interface Searcher {
@@ -26,12 +27,14 @@ public final class SearchPages {
   }
 
   public SearchPages(ReviewSearch search, RescueNotices rescueNotices, PageRenderer pages) {
-    this.search = search; this.rescueNotices = rescueNotices;
+    this.search = search;
+    this.rescueNotices = rescueNotices;
     this.pages = pages;
   }
 
   public void registerRoutes(Routes routes) {
-    routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard); routes.post("/-/rescue-notices/dismiss", AccessRule.AUTHENTICATED, this::dismissRescueNotices);
+    routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard);
+    routes.post("/-/rescue-notices/dismiss", AccessRule.AUTHENTICATED, this::dismissRescueNotices);
     routes.get(
         "/pulls",
         AccessRule.AUTHENTICATED,
@@ -55,12 +58,19 @@ public final class SearchPages {
     pages.render(
         request,
         "review/dashboard",
-        Map.of("dashboard", search.loadDashboard(request.principal()), "rescueNotices", rescueNotices.listNotices(request.principal())));
+        Map.of(
+            "dashboard",
+            search.loadDashboard(request.principal()),
+            "rescueNotices",
+            rescueNotices.listNotices(request.principal())));
   }
 
-  private void dismissRescueNotices(RequestContext request) { rescueNotices.dismissNotices(request.principal(), request.requestId()); pages.redirect(request, "/"); }
+  private void dismissRescueNotices(RequestContext request) {
+    rescueNotices.dismissNotices(request.principal(), request.requestId());
+    pages.redirect(request, "/");
+  }
 
-private void showResults(RequestContext request, String template, Searcher searcher) {
+  private void showResults(RequestContext request, String template, Searcher searcher) {
     Form form = Form.fromQuery(request);
     String query = form.has("q") ? form.getTrimmed("q") : DEFAULT_QUERY;
     int offset = Slice.getOffset(request);

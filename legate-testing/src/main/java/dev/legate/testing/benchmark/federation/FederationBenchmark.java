@@ -29,7 +29,7 @@ public abstract class FederationBenchmark implements Runnable {
           System.out.println(
               name
                   + ": "
-                  + (value instanceof Double fraction ? "%.1f".formatted(fraction) : value)));
+                  + (value instanceof Double fraction ? "%.2f".formatted(fraction) : value)));
     }
   }
 
@@ -51,6 +51,12 @@ public abstract class FederationBenchmark implements Runnable {
     if (latencies.getFailureCount() > 0) {
       report(name + " failures", latencies.getFailureCount());
     }
+  }
+
+  final void report(String name, Phase phase) {
+    phase
+        .latenciesByName()
+        .forEach((operation, latencies) -> report(name + ", " + operation, latencies));
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

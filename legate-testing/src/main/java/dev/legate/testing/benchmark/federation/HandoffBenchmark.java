@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,18 +37,23 @@ public final class HandoffBenchmark extends FederationBenchmark {
   private double rate = 50;
 
   @Option(names = "--duration", description = "Length of each measured phase.")
-  private Duration duration = Duration.ofSeconds(20);
+  private Duration duration = Duration.ofSeconds(10);
+
+  @Option(names = "--rounds", description = "Pairs of phases without and with handoffs.")
+  private int roundCount = 8;
 
   @Override
   void runScenario(TestCluster cluster) {
     TestUser user = cluster.createUser("developer");
-    TestProject project = cluster.createProject(user);
+    // A server paces a user with many requests in progress.
+    TestUser colleague = cluster.createUser("colleague");
+    TestProject project = cluster.createProject(user, colleague);
     List<TrackedBranch> moving =
         Parallel.map(branchCount, index -> new TrackedBranch(user, project, "moving-" + index));
     List<TrackedBranch> stable =
         Parallel.map(
             branchCount,
-            index -> new TrackedBranch(user, project, cluster.replica().name() + "/" + index));
+            index -> new TrackedBranch(colleague, project, cluster.replica().name() + "/" + index));
     Parallel.map(branchCount, index -> moving.get(index).push(cluster.sites().get(index % 2)));
     Parallel.map(branchCount, index -> stable.get(index).push(cluster.replica()));
     cluster.awaitConvergence();
@@ -60,23 +66,41 @@ public final class HandoffBenchmark extends FederationBenchmark {
           TestSite newOwner = cluster.sites().get((branchIndex + index / branchCount + 1) % 2);
           moving.get(branchIndex).moveLease(cluster.primary(), newOwner);
         };
-    Latencies.Operation pushStable = () -> drawRandom(stable).push(cluster.replica());
-    report("warm-up", OpenLoop.run(rate, duration, pushStable));
-    report("other branches without handoffs", OpenLoop.run(rate, duration, pushStable));
-
-    CompletableFuture<Latencies> handoffs = OpenLoop.start(rate, duration, handOff::run);
-    CompletableFuture<Latencies> stablePushes = OpenLoop.start(rate, duration, pushStable);
-    report(
-        "moving branches",
-        OpenLoop.run(
-            rate,
-            duration,
-            () -> {
-              int index = ThreadLocalRandom.current().nextInt(branchCount);
-              moving.get(index).push(cluster.sites().get(index % 2));
-            }));
-    report("other branches", stablePushes.join());
-    report("handoff", handoffs.join());
+    try (StockGitProbe git = new StockGitProbe(cluster.replica(), colleague, List.of(project))) {
+      Supplier<Phase> createControl =
+          () -> {
+            Phase phase = new Phase();
+            phase.addOperation(
+                "other branches", rate, () -> drawRandom(stable).push(cluster.replica()));
+            phase.addProbe("other branches with stock Git", rate / 4, git::measurePush);
+            return phase;
+          };
+      Supplier<Phase> createForced =
+          () -> {
+            Phase phase = createControl.get();
+            phase.addOperation("handoff", rate, handOff::run);
+            phase.addOperation(
+                "moving branches",
+                rate,
+                () -> {
+                  int index = ThreadLocalRandom.current().nextInt(branchCount);
+                  moving.get(index).push(cluster.sites().get(index % 2));
+                });
+            return phase;
+          };
+      Phase warmUp = createForced.get();
+      warmUp.runFor(duration.multipliedBy(roundCount));
+      report("warm-up", warmUp);
+      // In turns, so that compilation and the growth of the project affect both alike.
+      Phase control = createControl.get();
+      Phase forced = createForced.get();
+      for (int round = 0; round < roundCount; round++) {
+        control.runFor(duration);
+        forced.runFor(duration);
+      }
+      report("without handoffs", control);
+      report("with handoffs", forced);
+    }
 
     cutDuringHandoffs(cluster, handOff);
     List<Long> writerCounts = countWriters(cluster, moving);

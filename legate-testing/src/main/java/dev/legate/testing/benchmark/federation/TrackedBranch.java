@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
@@ -132,6 +133,14 @@ public final class TrackedBranch {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Pushes at the replica, and measures the time from the answer until the primary has the push.
+   */
+  void measureLag(ClusterClient cluster, Latencies lag) {
+    push(cluster.replica());
+    lag.measure(() -> awaitVisible(cluster.primary()));
   }
 
   private boolean isAdvertised(SmartHttpClient client, ObjectId id) throws IOException {

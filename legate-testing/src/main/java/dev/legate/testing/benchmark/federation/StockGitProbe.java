@@ -1,0 +1,63 @@
+package dev.legate.testing.benchmark.federation;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.testing.benchmark.Latencies;
+import dev.legate.testing.benchmark.Parallel;
+import dev.legate.testing.benchmark.workload.Remote;
+import dev.legate.testing.benchmark.workload.WorkingCopy;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Times small pushes of stock Git, each to a branch that the pushing site owns. */
+final class StockGitProbe implements AutoCloseable {
+  private static final int DEVELOPER_COUNT = 8;
+  private static final int FILE_COUNT = 20;
+
+  private record Developer(WorkingCopy copy, Remote remote, String ref) {}
+
+  private final BlockingQueue<Developer> idleDevelopers;
+
+  StockGitProbe(TestSite site, TestUser user, List<TestProject> projects) {
+    idleDevelopers =
+        new LinkedBlockingQueue<>(
+            Parallel.map(
+                DEVELOPER_COUNT,
+                index -> {
+                  Developer developer =
+                      new Developer(
+                          WorkingCopy.generate(
+                              Files.createTempDirectory("legate-client"), FILE_COUNT),
+                          PeakLoad.createRemote(site, projects.get(index % projects.size()), user),
+                          "refs/heads/%s/stock-git-%d".formatted(site.name(), index));
+                  developer.copy().push(developer.remote(), developer.ref());
+                  return developer;
+                }));
+  }
+
+  /** Counts the wait for an idle working copy, but not the time to commit. */
+  void measurePush(Latencies latencies) throws IOException {
+    Stopwatch queued = Stopwatch.createStarted();
+    Developer developer = Uninterruptibles.takeUninterruptibly(idleDevelopers);
+    long queuedNanos = queued.elapsed().toNanos();
+    try {
+      developer.copy().commit(0);
+      latencies.measureFrom(
+          System.nanoTime() - queuedNanos,
+          () -> developer.copy().push(developer.remote(), developer.ref()));
+    } finally {
+      idleDevelopers.add(developer);
+    }
+  }
+
+  @Override
+  public void close() {
+    idleDevelopers.forEach(developer -> developer.copy().close());
+  }
+}
