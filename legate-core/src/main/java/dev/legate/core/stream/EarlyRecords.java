@@ -12,8 +12,11 @@ import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -77,6 +80,23 @@ public final class EarlyRecords {
         record.getChangesList().stream()
             .filter(Change::hasEarlyRecord)
             .flatMap(change -> flatten(LoggedRecord.decode(change.getEarlyRecord()))));
+  }
+
+  /** Returns the records that were applied early and that their stream has yet to reach. */
+  public static Set<ProjectRecord> listPending(ProjectView view) {
+    int count = view.tables().list(APPLIED_EARLY, Key.EMPTY).size();
+    VersionVector applied = view.log().getApplied();
+    Set<ProjectRecord> pending = new LinkedHashSet<>();
+    view.log()
+        .scanBackward(
+            Long.MAX_VALUE,
+            logged -> {
+              flatten(logged.record())
+                  .filter(record -> !VersionVectors.covers(applied, record))
+                  .forEach(pending::add);
+              return pending.size() < count;
+            });
+    return pending;
   }
 
   /** Returns the changes that remain to be applied when a record's stream reaches it. */

@@ -28,12 +28,19 @@ final class DeliveryQueue {
 
   private final ProjectView project;
   private final String prefix;
+  private final ApplicationOrder order;
 
   record Entry(Delivery delivery, ByteString payload) {}
 
   DeliveryQueue(ProjectView project, Webhook hook) {
     this.project = project;
     this.prefix = "webhook/" + hook.getId() + "/";
+    this.order = new ApplicationOrder(project, prefix + "early/");
+  }
+
+  /** Returns the reader whose markers {@link #appendEntries} stores. */
+  ApplicationOrder order() {
+    return order;
   }
 
   DeliveryCursor getCursor() {
@@ -73,7 +80,7 @@ final class DeliveryQueue {
 
   /** Appends {@code entries} with new IDs, and moves the cursor in the same commit. */
   Command appendEntries(List<Entry> entries, DeliveryCursor.Builder newCursor) {
-    LocalWrite.Builder write = LocalWrite.newBuilder();
+    LocalWrite.Builder write = LocalWrite.newBuilder().addAllMutations(order.getMutations());
     long id = newCursor.getLastDeliveryId();
     for (Entry entry : entries) {
       Delivery delivery = entry.delivery().toBuilder().setId(++id).setPending(true).build();
@@ -101,6 +108,17 @@ final class DeliveryQueue {
           .addMutations(deleteKey(formatPayloadKey(expiredId)));
     }
     return toCommand(write);
+  }
+
+  /** Moves the cursor past everything that has taken effect. */
+  Command skipToEnd(long activatedAtMillis) {
+    order.skipAppliedRecords();
+    return appendEntries(
+        List.of(),
+        getCursor().toBuilder()
+            .setActivatedAtMillis(activatedAtMillis)
+            .setLogPosition(project.log().state().getPosition())
+            .clearEventIndex());
   }
 
   Command deleteAll() {

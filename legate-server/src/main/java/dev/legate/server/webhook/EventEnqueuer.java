@@ -76,7 +76,7 @@ final class EventEnqueuer {
       if (cursor.getLogPosition() < trimmedPosition) {
         cursor.setLogPosition(trimmedPosition).clearEventIndex();
       }
-      List<DeliveryQueue.Entry> entries = readBatch(project, hook, handle, cursor);
+      List<DeliveryQueue.Entry> entries = readBatch(project, hook, handle, queue.order(), cursor);
       if (cursor.build().equals(queue.getCursor())) {
         return false;
       }
@@ -133,23 +133,30 @@ final class EventEnqueuer {
 
   /** Advances {@code cursor} past the returned entries, which may be in the middle of a record. */
   private List<DeliveryQueue.Entry> readBatch(
-      Project project, Webhook hook, ProjectHandle handle, DeliveryCursor.Builder cursor)
+      Project project,
+      Webhook hook,
+      ProjectHandle handle,
+      ApplicationOrder order,
+      DeliveryCursor.Builder cursor)
       throws IOException {
     LogView log = handle.view().log();
     long lastPosition =
         Math.min(log.state().getPosition(), cursor.getLogPosition() + MAX_RECORDS_PER_BATCH);
     List<DeliveryQueue.Entry> entries = new ArrayList<>();
     int batchBytes = 0;
-    while (cursor.getLogPosition() < lastPosition) {
-      ProjectRecord record = log.find(cursor.getLogPosition() + 1).orElseThrow().record();
-      List<WebhookEvent> events = createEvents(project, hook, handle, record);
-      for (int index = cursor.getEventIndex(); index < events.size(); index++) {
-        if (batchBytes > BATCH_BYTES) {
-          cursor.setEventIndex(index);
-          return entries;
-        }
-        WebhookEvent event = events.get(index);
-        if (hook.getEventsList().contains(event.name()) || hook.getEventsList().contains("*")) {
+    while (cursor.getLogPosition() < lastPosition
+        && order.getMutations().size() < MAX_RECORDS_PER_BATCH) {
+      int index = -1;
+      for (ProjectRecord record :
+          order.listAppliedRecords(log.find(cursor.getLogPosition() + 1).orElseThrow())) {
+        for (WebhookEvent event : createEvents(project, hook, handle, record)) {
+          if (++index < cursor.getEventIndex() || !isSubscribed(hook, event)) {
+            continue;
+          }
+          if (batchBytes > BATCH_BYTES) {
+            cursor.setEventIndex(index);
+            return entries;
+          }
           DeliveryQueue.Entry entry = createEntry(project, hook, record.getActor(), event);
           entries.add(entry);
           batchBytes += entry.payload().size();
@@ -158,6 +165,10 @@ final class EventEnqueuer {
       cursor.setLogPosition(cursor.getLogPosition() + 1).clearEventIndex();
     }
     return entries;
+  }
+
+  private static boolean isSubscribed(Webhook hook, WebhookEvent event) {
+    return hook.getEventsList().contains(event.name()) || hook.getEventsList().contains("*");
   }
 
   private List<WebhookEvent> createEvents(

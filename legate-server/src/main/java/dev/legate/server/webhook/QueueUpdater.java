@@ -6,7 +6,6 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
-import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
@@ -101,17 +100,11 @@ final class QueueUpdater {
     List<Command> commands = new ArrayList<>();
     try (ShardHandle shard = cluster.readShard(update.getShardId())) {
       for (long projectId : update.getProjectIdsList()) {
-        ProjectView project = shard.project(projectId);
-        DeliveryQueue queue = new DeliveryQueue(project, update.getHook());
+        DeliveryQueue queue = new DeliveryQueue(shard.project(projectId), update.getHook());
         commands.add(
             update.getAction() == QueueUpdate.Action.DELETE
                 ? queue.deleteAll()
-                : queue.appendEntries(
-                    List.of(),
-                    queue.getCursor().toBuilder()
-                        .setActivatedAtMillis(update.getHook().getActivatedAtMillis())
-                        .setLogPosition(project.log().state().getPosition())
-                        .clearEventIndex()));
+                : queue.skipToEnd(update.getHook().getActivatedAtMillis()));
       }
     }
     cluster.submitAll(commands).forEach(RefusedException::requireAccepted);

@@ -21,7 +21,7 @@ import org.kohsuke.github.GHEventPayload;
 import org.kohsuke.github.GitHub;
 
 /** An HTTP server on loopback that records deliveries. */
-final class WebhookReceiver implements AutoCloseable {
+public final class WebhookReceiver implements AutoCloseable {
   private final HttpServer server;
   private final List<Received> received = new CopyOnWriteArrayList<>();
   private volatile int responseStatus = 200;
@@ -46,14 +46,14 @@ final class WebhookReceiver implements AutoCloseable {
     }
   }
 
-  WebhookReceiver() throws IOException {
+  public WebhookReceiver() throws IOException {
     server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
     server.start();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/github-webhook/";
   }
 
@@ -71,6 +71,15 @@ final class WebhookReceiver implements AutoCloseable {
     return await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> listDistinct(status), deliveries -> deliveries.size() >= count);
+  }
+
+  /** Returns the new IDs in the accepted push events of {@code ref}, in order of arrival. */
+  public List<String> listPushedIds(String ref) {
+    return listDistinct(200).stream()
+        .map(delivery -> delivery.parseAs(GHEventPayload.Push.class))
+        .filter(push -> push.getRef().equals(ref))
+        .map(GHEventPayload.Push::getHead)
+        .toList();
   }
 
   @Override

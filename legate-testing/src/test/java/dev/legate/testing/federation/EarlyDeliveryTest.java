@@ -2,16 +2,19 @@ package dev.legate.testing.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,9 +25,15 @@ class EarlyDeliveryTest {
   private final TestProject project = cluster.createProject(lena, asha);
 
   @TempDir Path directory;
+  @AutoClose private WebhookReceiver receiver;
 
   @Test
-  void forwardAndMergesOvertakeBacklogInBothDirections() {
+  void forwardAndMergesOvertakeBacklogInBothDirections() throws IOException {
+    receiver = new WebhookReceiver();
+    cluster
+        .replica()
+        .api(lena)
+        .post(project.apiPath("/hooks"), Map.of("config", Map.of("url", receiver.getUrl())));
     StockGit frankfurt =
         StockGit.init(directory.resolve("lena"), cluster.primary().remoteUrl(lena, project));
     frankfurt.commitFile("README.md", "Hello", "Start");
@@ -80,11 +89,30 @@ class EarlyDeliveryTest {
     assertThat(frankfurt.listRemoteRefs("origin")).doesNotContainKey("refs/heads/bangalore/large");
     assertThat(cloneAndCheck(cluster.replica()).resolve("first.txt")).exists();
     assertThat(cloneAndCheck(cluster.primary()).resolve("second.txt")).exists();
+    Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> receiver.listPushedIds("refs/heads/frankfurt/shared").contains(forwardedId));
 
     TestCluster.shared().awaitConvergence();
     assertThat(bangalore.listRemoteRefs("origin"))
         .containsKeys("refs/heads/frankfurt/large", "refs/heads/bangalore/large")
         .isEqualTo(frankfurt.listRemoteRefs("origin"));
+
+    // The stream has now repeated the records that overtook it, which must not fire again.
+    String lastId =
+        bangalore
+            .run("commit-tree", "-p", forwardedId, "-m", "Last", "HEAD^{tree}")
+            .stdout()
+            .strip();
+    bangalore.run("push", "origin", lastId + ":refs/heads/frankfurt/shared");
+    assertThat(
+            Awaitility.await()
+                .atMost(TestCluster.TIMEOUT)
+                .until(
+                    () -> receiver.listPushedIds("refs/heads/frankfurt/shared"),
+                    ids -> ids.contains(lastId)))
+        .hasSize(3)
+        .endsWith(forwardedId, lastId);
   }
 
   private static void pushLargeFile(StockGit git, String branch) {
