@@ -12,6 +12,7 @@ import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.MonorepoBenchmark;
 import dev.legate.testing.benchmark.push.PeakBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
+import dev.legate.testing.benchmark.push.WarmUpBenchmark;
 import dev.legate.testing.benchmark.storage.IngestBenchmark;
 import dev.legate.testing.benchmark.storage.ReadBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       IngestBenchmark.class,
       ReadBenchmark.class,
       ReviewBenchmark.class,
+      WarmUpBenchmark.class,
       PeakBenchmark.class,
       MonorepoBenchmark.class,
       LargePushBenchmark.class,

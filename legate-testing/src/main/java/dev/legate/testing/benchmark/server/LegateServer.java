@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark.server;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import dev.legate.cli.local.Polling;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.testing.benchmark.Parallel;
@@ -97,6 +98,17 @@ public final class LegateServer implements GitServer {
 
   public Remote toPrimary(Remote remote) {
     return createRemote(cluster.primary(), remote.chooseUrl().getPath(), remote.user());
+  }
+
+  /** Kills and restarts each node of the replica in turn, and prints how soon it is ready. */
+  public void measureRestarts() {
+    for (TestNode node : cluster.replica().nodes()) {
+      cluster.process(node).kill();
+      Stopwatch restart = Stopwatch.createStarted();
+      cluster.startNode(node);
+      cluster.awaitReady(node);
+      System.out.printf("%s is ready %s after SIGKILL%n", node.name(), restart);
+    }
   }
 
   @Override
