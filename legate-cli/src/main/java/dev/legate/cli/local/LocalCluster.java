@@ -1,6 +1,9 @@
 package dev.legate.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.LegateCommand;
 import dev.legate.cli.client.RestClient;
@@ -8,6 +11,8 @@ import dev.legate.cli.local.ClusterLayout.Node;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,14 +32,6 @@ import java.util.function.UnaryOperator;
  */
 public final class LocalCluster {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(4);
-  private static final List<String> COMMON_JVM_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          // Class loading would otherwise trigger full collections, and those trigger elections.
-          "-XX:MetaspaceSize=256m",
-          "-Xmx1g");
 
   /** How long the processes of a cluster live. */
   public enum Lifetime {
@@ -239,12 +236,24 @@ public final class LocalCluster {
 
   private void startJvm(
       ManagedProcess process, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
-    List<String> commandLine = new ArrayList<>(COMMON_JVM_OPTIONS);
+    List<String> commandLine = new ArrayList<>(readDefaultJvmOptions());
     commandLine.addAll(jvmOptions);
     String classPath = LocalFiles.readJson(directory.classPathFile(), String.class);
     commandLine.addAll(List.of("-cp", classPath, mainClass.getName()));
     commandLine.addAll(arguments);
     process.start(commandLine, environmentByNode.getOrDefault(process.getName(), Map.of()));
+  }
+
+  private static List<String> readDefaultJvmOptions() {
+    try {
+      return Resources.readLines(
+              Resources.getResource(LegateCommand.class, "server.options"), UTF_8)
+          .stream()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean isTakingWrites(RestClient client) {
