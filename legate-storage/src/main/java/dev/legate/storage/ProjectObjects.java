@@ -54,7 +54,7 @@ public final class ProjectObjects {
             () -> shard.getMaintenance().scheduleRepair(this));
   }
 
-  public ObjectReader newReader() {
+  public TieredObjectReader newReader() {
     return source.newReader();
   }
 

@@ -28,6 +28,7 @@ import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.ObjectWalk;
 import org.eclipse.jgit.storage.pack.PackConfig;
+import org.eclipse.jgit.transport.PackParser;
 
 /** A client's repository in JGit's own storage, which shares no code with the store under test. */
 final class TestHistory implements AutoCloseable {
@@ -91,8 +92,14 @@ final class TestHistory implements AutoCloseable {
   }
 
   void receive(byte[] pack) throws IOException {
+    receive(pack, /* isThin= */ false);
+  }
+
+  void receive(byte[] pack, boolean isThin) throws IOException {
     try (ObjectInserter inserter = repository.newObjectInserter()) {
-      inserter.newPackParser(new ByteArrayInputStream(pack)).parse(NullProgressMonitor.INSTANCE);
+      PackParser parser = inserter.newPackParser(new ByteArrayInputStream(pack));
+      parser.setAllowThin(isThin);
+      parser.parse(NullProgressMonitor.INSTANCE);
       inserter.flush();
     }
   }

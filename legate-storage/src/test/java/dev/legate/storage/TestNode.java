@@ -14,7 +14,10 @@ import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
@@ -24,12 +27,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import org.eclipse.jgit.internal.storage.pack.PackWriter;
-import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.storage.pack.PackConfig;
+import org.eclipse.jgit.transport.FilterSpec;
 
 /** One store with one project, driven through the real state machine. */
 final class TestNode implements AutoCloseable {
@@ -164,16 +166,19 @@ final class TestNode implements AutoCloseable {
     }
   }
 
-  /** Builds a pack with the settings that a fetch uses. */
   byte[] fetch(ObjectId tip) throws IOException {
+    return fetch(tip, List.of(), /* isThin= */ false, /* allowsOffsetDeltas= */ true);
+  }
+
+  byte[] fetch(ObjectId tip, List<ObjectId> haves, boolean isThin, boolean allowsOffsetDeltas)
+      throws IOException {
     var output = new ByteArrayOutputStream();
-    try (var writer = new PackWriter(new PackConfig(), objects.newReader())) {
-      writer.setUseBitmaps(true);
-      writer.setUseCachedPacks(true);
-      writer.setDeltaBaseAsOffset(true);
-      writer.setReuseValidatingObjects(false);
-      writer.preparePack(NullProgressMonitor.INSTANCE, Set.of(tip), Set.of());
-      writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, output);
+    try (TieredObjectReader reader = objects.newReader()) {
+      var planner = new FetchPlanner(reader, List.of(tip), haves, List.of());
+      Optional<OutgoingPack> smallPack = planner.planSmallPack(FilterSpec.NO_FILTER, isThin);
+      OutgoingPack pack =
+          smallPack.isPresent() ? smallPack.get() : planner.planPack(FilterSpec.NO_FILTER, isThin);
+      pack.writeTo(output, allowsOffsetDeltas);
     }
     return output.toByteArray();
   }

@@ -12,13 +12,12 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.AdmissionControl.Transfer;
 import dev.legate.storage.LegateRepository;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.eclipse.jgit.errors.PackProtocolException;
-import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.transport.ServiceMayNotContinueException;
@@ -108,7 +107,7 @@ public final class FetchService {
     try (Transfer transfer = admission.admit(access.principal().login());
         ProjectHandle project = cluster.read(access.projectId());
         Repository repository = openRepository(access, project);
-        PackSender sender = new PackSender(repository, ProtocolVersion.V0, stateless, transfer)) {
+        PackSender sender = new PackSender(repository, stateless, transfer)) {
       // In version 0, JGit resolves include-tag and deepen-not among the advertised refs.
       sender.setAdvertisedRefs(
           repository.getRefDatabase().getRefs().stream().collect(toMap(Ref::getName, ref -> ref)));
@@ -136,38 +135,25 @@ public final class FetchService {
       Transfer transfer,
       OutputStream output)
       throws IOException {
-    byte[] request = resolveRelativeDepth(project, command).encode();
+    FetchRequest request = new FetchRequest(command);
+    RefListing listing = listings.get(project);
     ResponseCache.Producer producer =
-        response -> {
-          try (Repository repository = openRepository(access, project);
-              PackSender sender =
-                  new PackSender(repository, ProtocolVersion.V2, /* stateless= */ true, transfer)) {
-            sender.send(new ByteArrayInputStream(request), response);
-          }
-        };
+        new FetchResponder(
+                request, project, listing, () -> openRepository(access, project), transfer)
+            ::writeTo;
     // These responses depend on the present refs and objects; any other only on the annotated tags.
-    if (!command.listValues("deepen-not").isEmpty()
-        || command.arguments().contains("wait-for-done")) {
+    if (Stream.of("deepen-not", "deepen-relative", "wait-for-done")
+        .anyMatch(request::hasArgument)) {
       producer.writeTo(output);
     } else {
       HashCode key =
           Hashing.sha256()
               .newHasher()
               .putLong(access.projectId())
-              .putLong(listings.get(project).computeTagDigest())
-              .putBytes(request)
+              .putLong(listing.computeTagDigest())
+              .putBytes(command.encode())
               .hash();
       responses.write(key, output, producer);
-    }
-  }
-
-  private static FetchCommand resolveRelativeDepth(ProjectHandle project, FetchCommand command)
-      throws IOException {
-    if (!command.arguments().contains(RelativeDepth.ARGUMENT)) {
-      return command;
-    }
-    try (ObjectReader reader = project.objects().newReader()) {
-      return RelativeDepth.toAbsolute(command, reader);
     }
   }
 

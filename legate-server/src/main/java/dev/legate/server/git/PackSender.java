@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Collection;
-import java.util.List;
 import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
@@ -18,7 +17,7 @@ import org.eclipse.jgit.transport.ServiceMayNotContinueException;
 import org.eclipse.jgit.transport.TransferConfig;
 import org.eclipse.jgit.transport.UploadPack;
 
-/** JGit's negotiation and pack writer for one request, without JGit's ref advertisement. */
+/** JGit's negotiation and pack writer for protocol version 0, without JGit's ref advertisement. */
 final class PackSender extends UploadPack implements PreUploadHook {
   private static final TransferConfig TRANSFER_CONFIG = createTransferConfig();
   private static final PackConfig PACK_CONFIG = createPackConfig();
@@ -26,11 +25,7 @@ final class PackSender extends UploadPack implements PreUploadHook {
   private final AdmissionControl.Transfer transfer;
   private boolean sendingPack;
 
-  PackSender(
-      Repository repository,
-      ProtocolVersion version,
-      boolean stateless,
-      AdmissionControl.Transfer transfer) {
+  PackSender(Repository repository, boolean stateless, AdmissionControl.Transfer transfer) {
     super(repository);
     this.transfer = transfer;
     setTransferConfig(TRANSFER_CONFIG);
@@ -38,7 +33,6 @@ final class PackSender extends UploadPack implements PreUploadHook {
     // Read permission covers the whole project, so proving reachability would protect nothing.
     setRequestPolicy(RequestPolicy.ANY);
     setBiDirectionalPipe(!stateless);
-    setExtraParameters(version == ProtocolVersion.V2 ? List.of("version=2") : List.of());
     setPreUploadHook(this);
   }
 

@@ -11,6 +11,8 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.legate.storage.io.CorruptDataException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +54,34 @@ public record EntryHeader(
 
   /** Writes the header of an entry that is not a delta. */
   public static void writeWhole(int type, long size, OutputStream output) throws IOException {
-    int next = (type << 4) | (int) (size & 0x0f);
-    for (long rest = size >>> 4; rest != 0; rest >>>= 7) {
-      output.write(next | 0x80);
+    output.write(new EntryHeader(type, size, 0, null).encode());
+  }
+
+  byte[] encode() {
+    ByteBuffer bytes = ByteBuffer.allocate(MAX_BYTES);
+    int next = (type << 4) | (int) (inflatedSize & 0x0f);
+    for (long rest = inflatedSize >>> 4; rest != 0; rest >>>= 7) {
+      bytes.put((byte) (next | 0x80));
       next = (int) (rest & 0x7f);
     }
-    output.write(next);
+    bytes.put((byte) next);
+    if (baseId != null) {
+      baseId.copyRawTo(bytes);
+    } else if (type == OBJ_OFS_DELTA) {
+      encodeDistance(baseDistance, 0, bytes);
+    }
+    return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
   public boolean isDelta() {
     return type == OBJ_OFS_DELTA || type == OBJ_REF_DELTA;
+  }
+
+  private static void encodeDistance(long distance, int continuationBit, ByteBuffer bytes) {
+    if (distance > 0x7f) {
+      encodeDistance((distance >>> 7) - 1, 0x80, bytes);
+    }
+    bytes.put((byte) (continuationBit | (distance & 0x7f)));
   }
 
   private static long parseDistance(ByteInput input) throws IOException {

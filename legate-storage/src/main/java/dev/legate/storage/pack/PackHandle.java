@@ -6,6 +6,8 @@ import dev.legate.storage.io.RandomAccessBytes;
 import dev.legate.storage.proto.PackInfo;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
@@ -73,34 +75,60 @@ final class PackHandle extends CachedPack implements Pack, Closeable {
     return indexes.reverseIndex.findNextOffset(entry.offset(), indexes.footer.getEntriesEnd());
   }
 
+  /** Returns the index of the object's entry in the order of offsets, or -1. */
+  int findRank(AnyObjectId id) {
+    long offset = findOffset(id);
+    return offset < 0 ? -1 : indexes.reverseIndex.findPosition(offset);
+  }
+
+  boolean isAmong(AnyObjectId id, BitSet ranks) {
+    int rank = findRank(id);
+    return rank >= 0 && ranks.get(rank);
+  }
+
+  /** Returns where the entry of {@code rank} starts, which is where the one before it ends. */
+  long getOffset(int rank) {
+    return indexes.reverseIndex.getEndOffset(rank - 1, indexes.footer.getEntriesEnd());
+  }
+
   /** Copies the compressed data of one entry. */
   void copyEntryData(StoredEntry entry, PackOutputStream output) throws IOException {
-    int rank = indexes.reverseIndex.findPosition(entry.offset());
-    long end = indexes.reverseIndex.getEndOffset(rank, indexes.footer.getEntriesEnd());
+    copyEntryData(
+        entry, indexes.reverseIndex.findPosition(entry.offset()), output, output.getCopyBuffer());
+  }
+
+  void copyEntryData(StoredEntry entry, int rank, OutputStream output, byte[] buffer)
+      throws IOException {
     var crc = new CRC32();
     crc.update(getData().readBytes(entry.offset(), (int) (entry.dataOffset() - entry.offset())));
     copyVerified(
         entry.dataOffset(),
-        end,
+        getOffset(rank + 1),
         crc,
         (int) indexes.index.getCrc32(indexes.reverseIndex.getIndexPosition(rank)),
-        output);
+        output,
+        buffer);
   }
 
-  void copyAllEntries(PackOutputStream output) throws IOException {
+  void copyAllEntries(OutputStream output, byte[] buffer) throws IOException {
     copyVerified(
         PackFormat.HEADER_BYTES,
         indexes.footer.getEntriesEnd(),
         new CRC32C(),
         indexes.footer.entriesCrc(),
-        output);
+        output,
+        buffer);
   }
 
   /** A mismatch aborts the output before its trailer, so no client accepts what was copied. */
   private void copyVerified(
-      long start, long end, Checksum checksum, int expectedChecksum, PackOutputStream output)
+      long start,
+      long end,
+      Checksum checksum,
+      int expectedChecksum,
+      OutputStream output,
+      byte[] buffer)
       throws IOException {
-    byte[] buffer = output.getCopyBuffer();
     for (long position = start; position < end; position += buffer.length) {
       int count = (int) Math.min(buffer.length, end - position);
       getData().readFully(position, buffer, 0, count);

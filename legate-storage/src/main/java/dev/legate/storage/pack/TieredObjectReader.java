@@ -1,5 +1,6 @@
 package dev.legate.storage.pack;
 
+import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import com.google.common.io.Closer;
@@ -10,6 +11,7 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
@@ -125,7 +127,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   @Override
   public void copyPackAsIs(PackOutputStream output, CachedPack pack) throws IOException {
     try {
-      ((PackHandle) pack).copyAllEntries(output);
+      ((PackHandle) pack).copyAllEntries(output, output.getCopyBuffer());
     } catch (CorruptDataException e) {
       throw reportCorruption(e);
     }
@@ -162,11 +164,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     try {
       if (!((ReusableObject) object).copyTo(output, locator)) {
         // A repack has changed the entry, and a whole object is valid in any position.
-        ObjectLoader loader = open(object);
-        EntryHeader.writeWhole(loader.getType(), loader.getSize(), output);
-        try (InputStream content = loader.openStream()) {
-          PackFormat.deflate(content, output);
-        }
+        writeWholeEntry(object, output);
       }
     } catch (CorruptDataException e) {
       throw reportCorruption(e);
@@ -186,6 +184,23 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   /** Makes a pack writer look for deltas between objects that arrived in different pushes. */
   void enableDeltaSearch() {
     searchesDeltas = true;
+  }
+
+  /** Returns the pack of the index that {@link #getBitmapIndex} has returned last. */
+  PackHandle getBitmapPack() {
+    return requireNonNull(bitmapPack);
+  }
+
+  StoredEntry locateStored(AnyObjectId id) throws IOException {
+    return detectCorruption(() -> locate(id, OBJ_ANY));
+  }
+
+  void writeWholeEntry(AnyObjectId id, OutputStream output) throws IOException {
+    ObjectLoader loader = open(id);
+    EntryHeader.writeWhole(loader.getType(), loader.getSize(), output);
+    try (InputStream content = loader.openStream()) {
+      PackFormat.deflate(content, output);
+    }
   }
 
   private StoredEntry locate(AnyObjectId id, int typeHint) throws IOException {
@@ -223,7 +238,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     }
   }
 
-  private IOException reportCorruption(IOException cause) {
+  IOException reportCorruption(IOException cause) {
     source.caches().invalidateContents();
     source.corruptionListener().run();
     return new IOException(

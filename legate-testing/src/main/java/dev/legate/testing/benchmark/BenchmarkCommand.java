@@ -13,6 +13,7 @@ import dev.legate.testing.benchmark.push.MonorepoBenchmark;
 import dev.legate.testing.benchmark.push.PeakBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
 import dev.legate.testing.benchmark.push.WarmUpBenchmark;
+import dev.legate.testing.benchmark.storage.FetchBenchmark;
 import dev.legate.testing.benchmark.storage.IngestBenchmark;
 import dev.legate.testing.benchmark.storage.ReadBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       ThroughputBenchmark.class,
       IngestBenchmark.class,
       ReadBenchmark.class,
+      FetchBenchmark.class,
       ReviewBenchmark.class,
       WarmUpBenchmark.class,
       PeakBenchmark.class,

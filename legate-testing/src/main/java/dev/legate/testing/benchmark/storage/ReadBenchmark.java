@@ -11,6 +11,7 @@ import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.Disk;
 import dev.legate.testing.benchmark.Parallel;
+import dev.legate.testing.benchmark.ProcessUsage;
 import dev.legate.testing.benchmark.server.GitServer;
 import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.server.ServerKind;
@@ -63,6 +64,7 @@ public final class ReadBenchmark implements Callable<Integer> {
   @Option(names = "--jobs", description = "CI jobs that fetch one commit together.")
   private int jobCount = 100;
 
+  private List<ProcessHandle> legateProcesses = List.of();
   private final Table<String, String, List<Double>> samples =
       Tables.newCustomTable(new LinkedHashMap<>(), LinkedHashMap::new);
 
@@ -72,6 +74,7 @@ public final class ReadBenchmark implements Callable<Integer> {
     Path directory = options.createDirectory("read");
     try (var legate = new LegateServer(options);
         GitServer peer = ServerKind.HTTP_BACKEND.start(options)) {
+      legateProcesses = legate.listProcesses();
       OpenSsh ssh = OpenSsh.create(directory.resolve("ssh"), "ed25519");
       StockGit source = ssh.configure(StockGit.inDirectory(repository));
       Iterator<String> commits =
@@ -192,14 +195,24 @@ public final class ReadBenchmark implements Callable<Integer> {
   }
 
   private void measure(String operation, Target target, Runnable action) throws IOException {
-    Duration busyTimeBefore = options.readServerBusyTime();
+    Duration busyTimeBefore = readCpuTime(target);
     Stopwatch stopwatch = Stopwatch.createStarted();
     action.run();
     addSample(operation + ", wall", target, (double) stopwatch.elapsed().toMillis());
     addSample(
         operation + ", server CPU",
         target,
-        (double) options.readServerBusyTime().minus(busyTimeBefore).toMillis());
+        (double) readCpuTime(target).minus(busyTimeBefore).toMillis());
+  }
+
+  /**
+   * Legate's idle nodes share the peer's processors, so their time is subtracted from the peer's.
+   */
+  private Duration readCpuTime(Target target) throws IOException {
+    Duration busyTime = options.readServerBusyTime();
+    return target.server() instanceof LegateServer
+        ? busyTime
+        : busyTime.minus(ProcessUsage.read(legateProcesses).cpuTime());
   }
 
   private void addSample(String measure, Target target, double millis) {

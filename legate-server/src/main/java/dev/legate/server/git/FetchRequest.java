@@ -1,0 +1,86 @@
+package dev.legate.server.git;
+
+import static dev.legate.server.git.PacketLines.createProtocolError;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.errors.PackProtocolException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.FilterSpec;
+
+/** The checked arguments of the {@code fetch} command of gitprotocol-v2(5). */
+final class FetchRequest {
+  private static final Set<String> FLAGS =
+      Set.of(
+          "done",
+          "wait-for-done",
+          "thin-pack",
+          "no-progress",
+          "include-tag",
+          "ofs-delta",
+          "deepen-relative");
+  private static final Set<String> KEYS =
+      Set.of("want", "have", "shallow", "deepen", "deepen-since", "deepen-not", "filter");
+
+  /** Commit times are compared as 32-bit numbers, and Git's largest depth is the same. */
+  static final int MAX_NUMBER = Integer.MAX_VALUE;
+
+  private final ListMultimap<String, String> valuesByKey = ArrayListMultimap.create();
+
+  FetchRequest(FetchCommand command) {
+    for (String argument : command.arguments()) {
+      int spaceIndex = argument.indexOf(' ');
+      String key = spaceIndex < 0 ? argument : argument.substring(0, spaceIndex);
+      if (!(spaceIndex < 0 ? FLAGS : KEYS).contains(key)) {
+        throw createProtocolError("unexpected fetch argument: " + argument);
+      }
+      valuesByKey.put(key, argument.substring(spaceIndex + 1));
+    }
+    if (hasArgument("deepen") && (hasArgument("deepen-since") || hasArgument("deepen-not"))) {
+      throw createProtocolError("deepen cannot be combined with deepen-since or deepen-not");
+    }
+  }
+
+  boolean hasArgument(String key) {
+    return valuesByKey.containsKey(key);
+  }
+
+  List<String> listValues(String key) {
+    return valuesByKey.get(key);
+  }
+
+  List<ObjectId> parseIds(String key) {
+    return listValues(key).stream()
+        .map(value -> {
+          if (!ObjectId.isId(value)) {
+            throw createProtocolError("%s %s is not an object ID".formatted(key, value));
+          }
+          return ObjectId.fromString(value);
+        })
+        .toList();
+  }
+
+  /** Returns the positive number that {@code key} has, or 0 without that argument. */
+  int parseNumber(String key) {
+    if (!hasArgument(key)) {
+      return 0;
+    }
+    String value = listValues(key).getLast();
+    Long number = Longs.tryParse(value);
+    if (number == null || number <= 0) {
+      throw createProtocolError("%s %s is not a positive number".formatted(key, value));
+    }
+    return (int) Math.min(number, MAX_NUMBER);
+  }
+
+  FilterSpec parseFilter() throws PackProtocolException {
+    List<String> filters = listValues("filter");
+    if (filters.size() > 1) {
+      throw createProtocolError("a fetch can have only one filter");
+    }
+    return filters.isEmpty() ? FilterSpec.NO_FILTER : FilterSpec.fromFilterLine(filters.getFirst());
+  }
+}

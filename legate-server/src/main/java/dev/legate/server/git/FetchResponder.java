@@ -1,0 +1,160 @@
+package dev.legate.server.git;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.storage.fetch.FetchPlanner;
+import dev.legate.storage.fetch.HistoryLimit;
+import dev.legate.storage.fetch.ShallowUpdate;
+import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.TieredObjectReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Ref;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.transport.FilterSpec;
+import org.eclipse.jgit.transport.PacketLineOut;
+import org.eclipse.jgit.transport.SideBandOutputStream;
+
+/** Answers one {@code fetch} command of protocol version 2. */
+record FetchResponder(
+    FetchRequest request,
+    ProjectHandle project,
+    RefListing listing,
+    Supplier<Repository> repositories,
+    AdmissionControl.Transfer transfer) {
+  /** A small fetch does not allocate the largest packet buffer. */
+  private static final int SMALL_PACKET_BYTES = 8 << 10;
+
+  void writeTo(OutputStream output) throws IOException {
+    PacketLineOut packets = PacketLines.newWriter(output);
+    FilterSpec filter = request.parseFilter();
+    Optional<HistoryLimit> limit = parseHistoryLimit();
+    try (TieredObjectReader reader = project.objects().newReader()) {
+      FetchPlanner planner =
+          new FetchPlanner(
+              reader,
+              request.parseIds("want"),
+              request.parseIds("have"),
+              request.parseIds("shallow"));
+      if (request.hasArgument("done") || acknowledge(planner, packets)) {
+        if (limit.isPresent()) {
+          writeShallowInfo(planner.limitHistory(limit.get()), packets);
+        }
+        writePackfile(planner, filter, output);
+      }
+      packets.end();
+    }
+  }
+
+  /** Writes the section {@code acknowledgments}, and returns whether a pack follows. */
+  private boolean acknowledge(FetchPlanner planner, PacketLineOut packets) throws IOException {
+    packets.writeString("acknowledgments\n");
+    List<ObjectId> commonCommits = planner.listCommonCommits();
+    writeIds("ACK", commonCommits, packets);
+    if (commonCommits.isEmpty()) {
+      packets.writeString("NAK\n");
+    }
+    if (request.hasArgument("wait-for-done") || !planner.isReady()) {
+      return false;
+    }
+    packets.writeString("ready\n");
+    packets.writeDelim();
+    return true;
+  }
+
+  private static void writeShallowInfo(ShallowUpdate update, PacketLineOut packets)
+      throws IOException {
+    packets.writeString("shallow-info\n");
+    writeIds("shallow", update.shallow(), packets);
+    writeIds("unshallow", update.unshallow(), packets);
+    packets.writeDelim();
+  }
+
+  private void writePackfile(FetchPlanner planner, FilterSpec filter, OutputStream output)
+      throws IOException {
+    // A partial clone may lack any base.
+    boolean isThin = request.hasArgument("thin-pack") && filter.isNoOp();
+    OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
+    int packetBytes = pack == null ? SideBandOutputStream.MAX_BUF : SMALL_PACKET_BYTES;
+    if (pack == null) {
+      if (planner.listCommonCommits().isEmpty()) {
+        transfer.admitClone();
+      }
+      pack = planner.planPack(filter, isThin);
+    }
+    if (request.hasArgument("include-tag")) {
+      addTags(planner, pack);
+    }
+    PacketLineOut packets = PacketLines.newWriter(output);
+    packets.writeString("packfile\n");
+    if (!request.hasArgument("no-progress")) {
+      packets.writeString(
+          (char) SideBandOutputStream.CH_PROGRESS
+              + "Enumerating objects: "
+              + pack.countObjects()
+              + ", done.\n");
+    }
+    OutputStream data =
+        new SideBandOutputStream(
+            SideBandOutputStream.CH_DATA, packetBytes, new NonFlushingOutputStream(output));
+    pack.writeTo(data, request.hasArgument("ofs-delta"));
+    data.flush();
+  }
+
+  private void addTags(FetchPlanner planner, OutgoingPack pack) throws IOException {
+    for (ListedRef tag : listing.list(Constants.R_TAGS)) {
+      ObjectId target = tag.peeledId();
+      if (target != null && pack.contains(target)) {
+        planner.addTagChain(tag.id(), pack);
+      }
+    }
+  }
+
+  private Optional<HistoryLimit> parseHistoryLimit() throws IOException {
+    if (request.hasArgument("deepen-since") || request.hasArgument("deepen-not")) {
+      return Optional.of(
+          new HistoryLimit.Exclusion(request.parseNumber("deepen-since"), resolveExcludedTips()));
+    }
+    int depth = request.parseNumber("deepen");
+    if (depth == 0) {
+      return Optional.empty();
+    }
+    if (depth == FetchRequest.MAX_NUMBER) {
+      return Optional.of(new HistoryLimit.Unlimited());
+    }
+    return Optional.of(
+        request.hasArgument("deepen-relative")
+            ? new HistoryLimit.RelativeDepth(
+                depth, listing.list("").stream().map(ListedRef::id).toList())
+            : new HistoryLimit.Depth(depth));
+  }
+
+  private List<ObjectId> resolveExcludedTips() throws IOException {
+    List<ObjectId> tips = new ArrayList<>();
+    try (Repository repository = repositories.get()) {
+      for (String name : request.listValues("deepen-not")) {
+        Ref ref = repository.findRef(name);
+        if (ObjectId.isId(name)) {
+          tips.add(ObjectId.fromString(name));
+        } else if (ref != null && ref.getObjectId() != null) {
+          tips.add(ref.getObjectId());
+        } else {
+          throw PacketLines.createProtocolError("deepen-not %s is not a ref".formatted(name));
+        }
+      }
+    }
+    return tips;
+  }
+
+  private static void writeIds(String key, List<? extends ObjectId> ids, PacketLineOut packets)
+      throws IOException {
+    for (ObjectId id : ids) {
+      packets.writeString(key + " " + id.name() + "\n");
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.legate.storage.fetch;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.filter.CommitTimeRevFilter;
+
+/**
+ * How a client's set of shallow commits, those whose parents it lacks, changes in a fetch.
+ *
+ * @param shallow commits to add to the set
+ * @param unshallow commits to remove from it, whose parents the fetch sends
+ */
+public record ShallowUpdate(List<RevCommit> shallow, List<RevCommit> unshallow) {
+  static ShallowUpdate compute(
+      CommitWalk walk, HistoryLimit limit, Set<RevCommit> wants, Set<RevCommit> clientShallows)
+      throws IOException {
+    Cut cut =
+        switch (limit) {
+          case HistoryLimit.Depth(int count) -> cutAtDepth(walk, wants, count);
+          case HistoryLimit.RelativeDepth(int count, List<ObjectId> refTips) ->
+              cutAtDepth(walk, selectReachable(walk, clientShallows, wants, refTips), count + 1L);
+          case HistoryLimit.Exclusion exclusion -> cutByExclusion(walk, wants, exclusion);
+          case HistoryLimit.Unlimited _ -> new Cut(clientShallows, List.of());
+        };
+    return new ShallowUpdate(
+        cut.boundary().stream().filter(commit -> !clientShallows.contains(commit)).toList(),
+        clientShallows.stream().filter(cut.interior()::contains).toList());
+  }
+
+  /** The commits within a limit: those that keep their parents, and those that do not. */
+  private record Cut(Set<RevCommit> interior, List<RevCommit> boundary) {}
+
+  /** A commit's depth is the length of its shortest path from any root. A root has depth 1. */
+  private static Cut cutAtDepth(CommitWalk walk, Collection<RevCommit> roots, long maxDepth)
+      throws IOException {
+    Set<RevCommit> visited = new HashSet<>(roots);
+    List<RevCommit> level = List.copyOf(roots);
+    for (long depth = 1; depth < maxDepth && !level.isEmpty(); depth++) {
+      level = listUnvisitedParents(walk, level, visited);
+    }
+    level.forEach(visited::remove);
+    return new Cut(visited, level);
+  }
+
+  /** Like Git, does not deepen a history that the project has abandoned. */
+  private static List<RevCommit> selectReachable(
+      CommitWalk walk, Set<RevCommit> candidates, Set<RevCommit> wants, List<ObjectId> refTips)
+      throws IOException {
+    Set<RevCommit> unreached = new HashSet<>(candidates);
+    Set<RevCommit> visited = walk.peelToCommits(refTips);
+    visited.addAll(wants);
+    List<RevCommit> level = List.copyOf(visited);
+    while (!level.isEmpty() && !unreached.isEmpty()) {
+      level.forEach(unreached::remove);
+      level = listUnvisitedParents(walk, level, visited);
+    }
+    return candidates.stream().filter(visited::contains).toList();
+  }
+
+  private static List<RevCommit> listUnvisitedParents(
+      CommitWalk walk, List<RevCommit> commits, Set<RevCommit> visited) throws IOException {
+    List<RevCommit> parents = new ArrayList<>();
+    for (RevCommit commit : commits) {
+      walk.parseHeaders(commit);
+      for (RevCommit parent : commit.getParents()) {
+        if (visited.add(parent)) {
+          parents.add(parent);
+        }
+      }
+    }
+    return parents;
+  }
+
+  private static Cut cutByExclusion(
+      CommitWalk walk, Set<RevCommit> wants, HistoryLimit.Exclusion exclusion) throws IOException {
+    Set<RevCommit> commits =
+        walk.listRange(
+                wants,
+                walk.peelToCommits(exclusion.excludedTips()),
+                CommitTimeRevFilter.after(Instant.ofEpochSecond(exclusion.minEpochSecond())),
+                Integer.MAX_VALUE)
+            .orElseThrow();
+    if (commits.isEmpty()) {
+      throw new RefusedException(Code.INVALID, "no commits selected for shallow requests");
+    }
+    List<RevCommit> boundary =
+        commits.stream()
+            .filter(commit -> !commits.containsAll(Arrays.asList(commit.getParents())))
+            .toList();
+    boundary.forEach(commits::remove);
+    return new Cut(commits, boundary);
+  }
+}

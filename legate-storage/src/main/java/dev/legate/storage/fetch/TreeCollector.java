@@ -1,0 +1,193 @@
+package dev.legate.storage.fetch;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.TieredObjectReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.FilterSpec;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
+
+/**
+ * Adds trees and blobs to a pack by comparing each tree with its earlier versions, so the cost
+ * follows the size of the change instead of the project.
+ */
+final class TreeCollector {
+  /** Makes the budget bound the number of objects as well. */
+  private static final int OBJECT_OVERHEAD_BYTES = 512;
+
+  /** The client has, or the pack will have, all that {@code bases} reach. */
+  private record PendingTree(ObjectId id, List<? extends ObjectId> bases, int depth) {}
+
+  private record Visit(ObjectId id, int depth) {}
+
+  private final TieredObjectReader reader;
+  private final FilterSpec filter;
+  private final OutgoingPack pack;
+
+  /** Objects that the client is known to have. */
+  private final Set<ObjectId> coveredIds = new HashSet<>();
+
+  /** With a depth limit, a tree has other content to send at each depth. */
+  private final Set<Visit> visits = new HashSet<>();
+
+  private final Deque<PendingTree> pendingTrees = new ArrayDeque<>();
+  private final boolean hasBudget;
+  private long remainingBytes;
+
+  /** Collecting stops once the inflated objects exceed {@code maxBytes}. */
+  TreeCollector(TieredObjectReader reader, FilterSpec filter, boolean isThin, long maxBytes) {
+    this.reader = reader;
+    this.filter = filter;
+    pack = new OutgoingPack(reader, isThin ? coveredIds::contains : _ -> false);
+    hasBudget = maxBytes != Long.MAX_VALUE;
+    remainingBytes = maxBytes;
+  }
+
+  OutgoingPack getPack() {
+    return pack;
+  }
+
+  boolean isOverBudget() {
+    return remainingBytes < 0;
+  }
+
+  /** Excludes all that {@code tree} reaches, even if it appears under another path. */
+  void excludeTree(ObjectId tree) throws IOException {
+    if (!filter.allowsType(OBJ_TREE) || filter.getTreeDepthLimit() == 0) {
+      return;
+    }
+    Deque<ObjectId> trees = new ArrayDeque<>();
+    if (coveredIds.add(tree)) {
+      trees.push(tree);
+    }
+    while (!trees.isEmpty()) {
+      for (CanonicalTreeParser entry = openTree(trees.pop()); !entry.eof(); entry.next(1)) {
+        ObjectId id = entry.getEntryObjectId();
+        if (!isSubmodule(entry) && coveredIds.add(id) && isTree(entry)) {
+          trees.push(id);
+        }
+      }
+    }
+  }
+
+  /** Adds a commit's tree. All {@code bases} must be at the client, or added by an earlier call. */
+  void addRootTree(ObjectId tree, List<? extends ObjectId> bases) throws IOException {
+    if (!bases.contains(tree)) {
+      addTree(tree, bases, 0);
+      addPendingTrees();
+    }
+  }
+
+  /** Adds a tree that the client named, which no filter omits. */
+  void addRequestedTree(ObjectId tree) throws IOException {
+    addObject(tree);
+    pendingTrees.push(new PendingTree(tree, List.of(), -1));
+    addPendingTrees();
+  }
+
+  void addObject(ObjectId id) throws IOException {
+    if (!isOverBudget() && pack.add(id) && hasBudget) {
+      remainingBytes -=
+          OBJECT_OVERHEAD_BYTES + reader.getObjectSize(id, TieredObjectReader.OBJ_ANY);
+    }
+  }
+
+  private void addTree(ObjectId id, List<? extends ObjectId> bases, int depth) throws IOException {
+    boolean isNew =
+        filter.getTreeDepthLimit() < 0 ? !pack.contains(id) : visits.add(new Visit(id, depth));
+    if (isNew && isWithinDepth(depth) && !coveredIds.contains(id)) {
+      addObject(id);
+      noteBases(bases);
+      pendingTrees.push(new PendingTree(id, bases, depth));
+    }
+  }
+
+  private void addPendingTrees() throws IOException {
+    while (!pendingTrees.isEmpty() && !isOverBudget()) {
+      PendingTree tree = pendingTrees.pop();
+      if (isWithinDepth(tree.depth() + 1)) {
+        addChangedEntries(tree);
+      }
+    }
+  }
+
+  private void addChangedEntries(PendingTree tree) throws IOException {
+    List<CanonicalTreeParser> baseEntries = new ArrayList<>();
+    for (ObjectId base : tree.bases()) {
+      baseEntries.add(openTree(base));
+    }
+    for (CanonicalTreeParser entry = openTree(tree.id()); !entry.eof(); entry.next(1)) {
+      if (!isSubmodule(entry)) {
+        addEntryIfChanged(entry, baseEntries, tree.depth() + 1);
+      }
+    }
+  }
+
+  /** Advances each of {@code baseEntries} past the name of {@code entry}. */
+  private void addEntryIfChanged(
+      CanonicalTreeParser entry, List<CanonicalTreeParser> baseEntries, int depth)
+      throws IOException {
+    List<ObjectId> earlierVersions = new ArrayList<>();
+    for (CanonicalTreeParser base : baseEntries) {
+      int order = -1;
+      while (!base.eof() && (order = base.pathCompare(entry)) < 0) {
+        base.next(1);
+      }
+      if (order == 0 && !isSubmodule(base)) {
+        if (base.idEqual(entry)) {
+          base.next(1);
+          return;
+        }
+        earlierVersions.add(base.getEntryObjectId());
+      }
+    }
+    ObjectId id = entry.getEntryObjectId();
+    if (isTree(entry)) {
+      addTree(id, earlierVersions, depth);
+    } else if (!coveredIds.contains(id) && passesBlobFilter(reader, filter, id)) {
+      addObject(id);
+      noteBases(earlierVersions);
+    }
+  }
+
+  /** A pushed object is most often stored as a delta of its earlier version. */
+  private void noteBases(List<? extends ObjectId> earlierVersions) {
+    // A filter may have omitted them, or a part of their content.
+    if (filter.isNoOp()) {
+      earlierVersions.stream().filter(id -> !pack.contains(id)).forEach(coveredIds::add);
+    }
+  }
+
+  static boolean passesBlobFilter(TieredObjectReader reader, FilterSpec filter, ObjectId id)
+      throws IOException {
+    return filter.allowsType(OBJ_BLOB)
+        && (filter.getBlobLimit() < 0
+            || reader.getObjectSize(id, OBJ_BLOB) < filter.getBlobLimit());
+  }
+
+  private boolean isWithinDepth(int depth) {
+    return filter.getTreeDepthLimit() < 0 || depth < filter.getTreeDepthLimit();
+  }
+
+  private CanonicalTreeParser openTree(ObjectId id) throws IOException {
+    return new CanonicalTreeParser(null, reader, id);
+  }
+
+  private static boolean isTree(CanonicalTreeParser entry) {
+    return FileMode.TREE.equals(entry.getEntryRawMode());
+  }
+
+  private static boolean isSubmodule(CanonicalTreeParser entry) {
+    return FileMode.GITLINK.equals(entry.getEntryRawMode());
+  }
+}
