@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.concurrent.Deadline;
+import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
@@ -32,6 +34,8 @@ public final class ConsensusNode implements AutoCloseable {
    */
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+
   private record Member(String node, int groupId) {}
 
   private final NodeSettings settings;
@@ -39,6 +43,8 @@ public final class ConsensusNode implements AutoCloseable {
   private final PeerDirectory peers;
   private final PeerClient client;
   private final PeerServer server;
+  private final ElectionTimeout electionTimeout;
+  private final PeriodicTask ticker = new PeriodicTask("raft-ticker", TICK_INTERVAL, this::runTick);
   private final DiskGenerations generations;
   private final PeriodicTask generationTask =
       new PeriodicTask("raft-generations", GENERATION_INTERVAL, this::exchangeGenerations);
@@ -48,12 +54,15 @@ public final class ConsensusNode implements AutoCloseable {
   // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+  private Deadline nextTick = Deadline.after(Duration.ZERO);
+  private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
   public ConsensusNode(NodeSettings settings, ClusterConfig config, PeerDirectory peers)
       throws IOException {
     this.settings = settings;
     this.config = config;
     this.peers = peers;
+electionTimeout = new ElectionTimeout(config.electionTimeout());
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, peers::findAddress);
@@ -64,6 +73,7 @@ public final class ConsensusNode implements AutoCloseable {
     client.start();
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
     generationTask.start();
+ticker.start();
   }
 
   public String nodeName() {
@@ -73,6 +83,11 @@ public final class ConsensusNode implements AutoCloseable {
   /** Runs short blocking calls on platform threads, which Git work cannot starve. */
   public Executor executor() {
     return executor;
+  }
+
+  /** Returns the configured election timeout, or more while the machines are starved. */
+  public Duration getElectionTimeout() {
+    return electionTimeout.getCurrent();
   }
 
   public GroupDirectory getDirectory(int groupId) {
@@ -106,7 +121,8 @@ public final class ConsensusNode implements AutoCloseable {
   public void close() {
     server.close();
     client.close();
-    generationTask.close();
+    ticker.close();
+generationTask.close();
   }
 
   /** Polls do not wait for a slow member, so without sharing their calls would pile up on it. */
@@ -116,6 +132,15 @@ public final class ConsensusNode implements AutoCloseable {
             new Member(node, groupId),
             _ -> new SharedCall<>(() -> tryFetchStatus(node, groupId), executor))
         .startOrJoin();
+  }
+
+  /** Passes the status to the non-blocking {@code consumer} if {@code node} answers. */
+  void requestStatus(String node, int groupId, Consumer<MemberStatus> consumer) {
+    var _ = requestStatus(node, groupId).thenAccept(status -> status.ifPresent(consumer));
+  }
+
+  ElectionTimeout electionTimeout() {
+    return electionTimeout;
   }
 
   ClusterConfig config() {
@@ -154,6 +179,15 @@ public final class ConsensusNode implements AutoCloseable {
 
   void removeGroup(int groupId, RatisGroup group) {
     groups.remove(groupId, group);
+  }
+
+  private void runTick() {
+    electionTimeout.recordDelay(System.nanoTime() - nextTick.nanoTime());
+    if (nextWindowAdvance.isExpired()) {
+      nextWindowAdvance = Deadline.after(Duration.ofSeconds(1));
+      electionTimeout.advanceWindow();
+    }
+    nextTick = Deadline.after(TICK_INTERVAL);
   }
 
   private void exchangeGenerations() throws IOException {

@@ -43,18 +43,14 @@ final class FollowerAppender extends LogAppenderBase {
   /** A new commit index waits this long for entries to travel with, unless a read needs it. */
   private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(10);
 
-  /** Ratis steps down after 1.5. No read depends on that, and on a busy machine it causes churn. */
-  private static final int ELECTION_TIMEOUTS_BEFORE_LOST = 5;
-
   private final ConsensusNode consensus;
   private final int groupId;
   private final String followerName;
   private final Duration heartbeatInterval;
   private final Set<FollowerAppender> runningAppenders;
   private final AtomicBoolean probing = new AtomicBoolean();
-  private final Semaphore signals = new Semaphore(0);
+  private final RetainedSignal signal = new RetainedSignal();
   private volatile boolean waitingForReply;
-  private volatile Deadline presumedAliveUntil = Deadline.after(Duration.ZERO);
   private volatile Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
   private final AtomicLong awaitedCommitIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
   private volatile long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
@@ -76,7 +72,7 @@ final class FollowerAppender extends LogAppenderBase {
     this.groupId = groupId;
     this.runningAppenders = runningAppenders;
     followerName = follower.getId().toString();
-    heartbeatInterval = consensus.config().electionTimeout().dividedBy(3);
+    heartbeatInterval = consensus.electionTimeout().getHeartbeatInterval();
   }
 
   @Override
@@ -92,8 +88,8 @@ final class FollowerAppender extends LogAppenderBase {
       while (isRunning() && !Thread.currentThread().isInterrupted()) {
         if (isRequestDue()) {
           replicate();
-        } else if (signals.tryAcquire(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS)) {
-          signals.drainPermits();
+        } else {
+signal.await(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS);
         }
       }
     } catch (IllegalStateException e) {
@@ -106,12 +102,9 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  /** Replaces Ratis's signal, which is lost if it arrives just before the wait. */
   @Override
   public void notifyLogAppender() {
-    if (signals.availablePermits() == 0) {
-      signals.release();
-    }
+    signal.signal();
   }
 
   @Override
@@ -136,9 +129,6 @@ final class FollowerAppender extends LogAppenderBase {
 
   /** Keeps a follower that is merely slow, or waiting for its disk, from counting as lost. */
   void probeIfSlow() {
-    if (!presumedAliveUntil.isExpired()) {
-      getFollower().updateLastRpcResponseTime();
-    }
     if (waitingForReply && nextHeartbeat.isExpired() && probing.compareAndSet(false, true)) {
       consensus.executor().execute(this::probeFollower);
     }
@@ -146,9 +136,6 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void markFollowerAlive() {
     getFollower().updateLastRpcResponseTime();
-    presumedAliveUntil =
-        Deadline.after(
-            consensus.config().electionTimeout().multipliedBy(ELECTION_TIMEOUTS_BEFORE_LOST));
   }
 
   private void probeFollower() {

@@ -35,6 +35,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private final int groupId;
   private final RecoveryGuard guard;
   private final RatisStateMachine stateMachine;
+  private final LeaderContact leaderContact;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Object appendMonitor = new Object();
   private volatile boolean draining;
@@ -46,6 +47,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     this.groupId = groupId;
     this.guard = guard;
     this.stateMachine = stateMachine;
+leaderContact = new LeaderContact(consensus, groupId);
   }
 
   byte[] receiveEntries(ByteString content) throws IOException {
@@ -59,7 +61,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
           .build()
           .toByteArray();
     }
-    RaftServer.Division division = stateMachine.getDivision();
+    leaderContact.recordRequest(request.getLeaderTerm());
+RaftServer.Division division = stateMachine.getDivision();
     // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
     // must wait for the flush of the first, and must fail if that flush did.
     synchronized (appendMonitor) {
@@ -74,7 +77,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
         }
         stateMachine.syncAfterTruncation(lastIndex);
       }
-      return reply.toByteArray();
+      leaderContact.recordReply(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
+return reply.toByteArray();
     }
   }
 
@@ -207,6 +211,9 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
             : guard.permitsVote(request.getCandidateTerm(), lastEntry);
     if (!permitted) {
       throw createRecoveringException();
+    }
+    if (request.getPreVote() && leaderContact.isLeaderPresumedAlive()) {
+      throw new IOException("the leader is within the election timeout");
     }
   }
 

@@ -55,7 +55,6 @@ final class RatisGroup implements ConsensusGroup {
 
   private static final Logger logger = LoggerFactory.getLogger(RatisGroup.class);
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration DISK_STALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final ConsensusNode consensus;
@@ -71,10 +70,8 @@ final class RatisGroup implements ConsensusGroup {
   private final PeriodicTask monitor;
   private final ClientId clientId = ClientId.randomId();
   private final boolean hadHistory;
-  private final Duration monitorInterval;
+  private final StallDetector stallDetector;
   private boolean recoveryRecorded;
-  private long observedFlushIndex;
-  private Duration diskStall = Duration.ZERO;
 
   RatisGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
@@ -107,7 +104,9 @@ final class RatisGroup implements ConsensusGroup {
       throw new IOException("Cannot open the Raft log in " + directory.root(), e);
     }
     division = stateMachine.getDivision();
-    monitorInterval = consensus.config().electionTimeout().dividedBy(2);
+    RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()));
+Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
+stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
     monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
@@ -134,10 +133,7 @@ final class RatisGroup implements ConsensusGroup {
   /** Asks the other members for their generations, without waiting for the answers. */
   void requestGenerations() {
     for (String node : RatisTypes.toNodeNames(division.getRaftConf().getAllPeers())) {
-      var _ =
-          consensus
-              .requestStatus(node, groupId)
-              .thenAccept(status -> status.ifPresent(this::recordGenerations));
+      consensus.requestStatus(node, groupId, this::recordGenerations);
     }
   }
 
@@ -162,7 +158,7 @@ final class RatisGroup implements ConsensusGroup {
         .setLeader(findLeader().orElse(""))
         .setLeading(
             leading && recovered && term == latestTerm && stateMachine.findFailure().isEmpty())
-        .setCommitIndex(commitIndex)
+        .setFlushIndex(division.getRaftLog().getFlushIndex()).setCommitIndex(commitIndex)
         .setAppliedIndex(stateMachine.getLastAppliedTermIndex().getIndex())
         .setLastTerm(lastEntry.term())
         .setLastIndex(lastEntry.index())
@@ -250,7 +246,7 @@ final class RatisGroup implements ConsensusGroup {
   @Override
   public void transferLeadership(String successor) throws IOException {
     // The group takes no writes during the transfer.
-    Duration timeout = consensus.config().electionTimeout().multipliedBy(2);
+    Duration timeout = consensus.electionTimeout().getCurrent().multipliedBy(2);
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             clientId,
@@ -320,24 +316,7 @@ final class RatisGroup implements ConsensusGroup {
       recoveryRecorded = true;
     }
     endpoint.probeSlowFollowers();
-    detectDiskStall(status);
-  }
-
-  /**
-   * Ratis commits nothing that the leader has not flushed, yet its heartbeats prevent elections.
-   */
-  private void detectDiskStall(MemberStatus status) {
-    long flushIndex = division.getRaftLog().getFlushIndex();
-    boolean stalled = flushIndex == observedFlushIndex && flushIndex < status.getLastIndex();
-    observedFlushIndex = flushIndex;
-    // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
-    diskStall = stalled ? diskStall.plus(monitorInterval) : Duration.ZERO;
-    if (diskStall.compareTo(DISK_STALL_TIMEOUT) > 0
-        && division.getInfo().isLeader()
-        && status.getMembersCount() > 2) {
-      stateMachine.notifyLogFailed(
-          new IOException("The log has not been flushed for " + diskStall), null);
-    }
+    stallDetector.checkProgress(status).ifPresent(failure -> stateMachine.notifyLogFailed(failure, null));
   }
 
   private void compareLogs() {

@@ -51,8 +51,6 @@ final class RatisProperties {
         properties, convert(maxTimeout.multipliedBy(firstTimeoutFactor)));
     // A leader that lost its majority may have the only electable log. The default waits 10 s.
     LeaderElection.setLeaderStepDownWaitTime(properties, convert(maxTimeout.multipliedBy(2)));
-    // By default a pause of 60 s closes the server for good.
-    RaftServerConfigKeys.setCloseThreshold(properties, convert(Duration.ofDays(365)));
   }
 
   private static void configureLog(RaftProperties properties, long retentionBytes) {
@@ -69,7 +67,7 @@ final class RatisProperties {
     Log.setAppendEntriesComposeEnabled(properties, false);
   }
 
-  private static TimeDuration convert(Duration duration) {
+  static TimeDuration convert(Duration duration) {
     return TimeDuration.valueOf(duration.toMillis(), MILLISECONDS);
   }
 }

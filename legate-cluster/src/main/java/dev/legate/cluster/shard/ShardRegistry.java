@@ -1,5 +1,7 @@
 package dev.legate.cluster.shard;
 
+import io.micrometer.core.instrument.TimeGauge;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -52,6 +54,7 @@ public final class ShardRegistry implements AutoCloseable {
         shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
     registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
     registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
+TimeGauge.builder("legate.cluster.election.timeout", () -> context.consensus().getElectionTimeout().toMillis(), MILLISECONDS).register(context.meters());
   }
 
   public void start() {

@@ -1,0 +1,91 @@
+package dev.legate.cluster.raft;
+
+import com.google.common.collect.Comparators;
+import dev.legate.cluster.proto.MemberStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * Ends the leadership of a member whose disk hangs. Ratis commits nothing that the leader has not
+ * flushed and acknowledges nothing that it has not applied, yet its heartbeats prevent elections.
+ */
+final class StallDetector {
+  private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
+  private static final Duration TRANSFER_AFTER = Duration.ofSeconds(1);
+
+  /** Ratis refuses a transfer during a change of members. */
+  private static final Duration FAIL_AFTER = Duration.ofSeconds(5);
+
+  private final ConsensusNode consensus;
+  private final int groupId;
+  private final ConsensusGroup group;
+  private final Duration checkInterval;
+  private final Map<String, MemberStatus> followers = new ConcurrentHashMap<>();
+  private final AtomicBoolean transferring = new AtomicBoolean();
+  private long observedAppliedIndex;
+  private Duration stall = Duration.ZERO;
+
+  StallDetector(ConsensusNode consensus, int groupId, ConsensusGroup group, Duration checkInterval) {
+    this.consensus = consensus;
+    this.groupId = groupId;
+    this.group = group;
+    this.checkInterval = checkInterval;
+  }
+
+  /** Returns a failure that must stop the member, once transfers of leadership have not helped. */
+  Optional<IOException> checkProgress(MemberStatus own) {
+    boolean stalled =
+        own.getLeader().equals(own.getNode())
+            && own.getAppliedIndex() == observedAppliedIndex
+            && own.getAppliedIndex() < own.getLastIndex();
+    observedAppliedIndex = own.getAppliedIndex();
+    // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
+    stall = stalled ? stall.plus(checkInterval) : Duration.ZERO;
+    if (stall.compareTo(Comparators.max(TRANSFER_AFTER, consensus.electionTimeout().getCurrent())) < 0) {
+      followers.clear();
+      return Optional.empty();
+    }
+    for (String node : Quorums.listAllMembers(own)) {
+      consensus.requestStatus(node, groupId, status -> followers.put(node, status));
+    }
+    List<String> successors =
+        followers.values().stream()
+            .filter(status -> isAhead(status, own))
+            .map(MemberStatus::getNode)
+            .toList();
+    // Without a working quorum elsewhere, as when all disks are slow, no leader would do better.
+    if (!Quorums.isQuorum(own, successors::contains)) {
+      stall = Comparators.min(stall, FAIL_AFTER.minus(TRANSFER_AFTER));
+    } else if (stall.compareTo(FAIL_AFTER) > 0) {
+      return Optional.of(new IOException("The disk has stored no entry for " + stall));
+    } else if (transferring.compareAndSet(false, true)) {
+      consensus.executor().execute(() -> transferLeadership(successors.getFirst()));
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isAhead(MemberStatus follower, MemberStatus leader) {
+    return !follower.getNode().equals(leader.getNode())
+        && follower.getRecovered()
+        && (follower.getFlushIndex() > leader.getFlushIndex()
+            || follower.getAppliedIndex() > leader.getAppliedIndex());
+  }
+
+  private void transferLeadership(String successor) {
+    try {
+      logger.warn("Shard {}: the disk has stalled, so {} is asked to lead", groupId, successor);
+      group.transferLeadership(successor);
+    } catch (IOException e) {
+      // This includes success, if the disk keeps this member from recording the new term.
+      logger.debug("Shard {}: the transfer to {} has no result", groupId, successor, e);
+    } finally {
+      transferring.set(false);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.legate.testing.node;
+
+import com.google.common.collect.Maps;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.ContinuousPushes;
+import dev.legate.testing.cluster.DiskFault;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.legate.testing.client.PushReport;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestSite;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class StalledDiskTest {
+  private static final String RAFT_LOG_GLOB = "*/log_inprogress_*";
+  private static final String OVERLOAD_REASON = "try again shortly";
+
+  // Together these exceed one user's share of cluster.maxQueuedBytes.
+  private static final int FLOOD_CLIENT_COUNT = 80;
+  private static final int FLOOD_PUSH_BYTES = 500_000;
+
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestSite site = cluster.primary();
+  private final TestUser user = cluster.createUser("asha");
+  private final TestProject project = cluster.createProject(user);
+
+  @Test
+  void noPushFailsOnOtherNodesWhileOneDiskHangs() throws IOException {
+    // One of the nodes leads the project's shard when its turn comes.
+    for (TestNode victim : site.nodes()) {
+      List<TestNode> others = site.nodes().stream().filter(node -> !node.equals(victim)).toList();
+      try (ContinuousPushes pushes = new ContinuousPushes(others, user, List.of(project))) {
+        pushes.awaitProgress();
+        cluster.disk(victim).injectFault(DiskFault.HUNG_SYNC);
+        pushes.awaitProgress();
+        assertThat(cluster.disk(victim).listAffectedPaths()).isNotEmpty();
+        cluster.recoverFromFaults();
+        pushes.stopAndVerify(site.nodes());
+      }
+    }
+  }
+
+  @Test
+  void overloadedShardRefusesPushesWithoutWaitingAndRecovers() throws Exception {
+    Map<String, PushReport> reportsByRef = new ConcurrentHashMap<>();
+    CountDownLatch refusal = new CountDownLatch(1);
+    Callable<Boolean> client =
+        () -> {
+          while (refusal.getCount() > 0) {
+            TrackedBranch branch = new TrackedBranch(user, project, "flood-" + UUID.randomUUID());
+            PushReport report = branch.tryPush(site.node(0), FLOOD_PUSH_BYTES);
+            reportsByRef.put(branch.ref(), report);
+            if (report.rejections().toString().contains(OVERLOAD_REASON)) {
+              refusal.countDown();
+            }
+          }
+          return true;
+        };
+    TrackedBranch main = new TrackedBranch(user, project, "main");
+    main.push(site.node(0));
+    site.nodes().forEach(node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, RAFT_LOG_GLOB));
+
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Boolean>> clients =
+          Stream.generate(() -> executor.submit(client)).limit(FLOOD_CLIENT_COUNT).toList();
+      boolean refusedDuringStall = refusal.await(TestCluster.TIMEOUT.toSeconds(), SECONDS);
+      refusal.countDown();
+      site.nodes().forEach(node -> cluster.disk(node).clearFault());
+      for (Future<Boolean> result : clients) {
+        result.get();
+      }
+      assertThat(refusedDuringStall).isTrue();
+    }
+
+    for (TestNode node : site.nodes()) {
+      main.push(node);
+      Set<String> refs = node.smartHttp(user, project).listRefsForPush().keySet();
+      Maps.filterValues(reportsByRef, report -> !report.isOutcomeUnknown())
+          .forEach((ref, report) -> assertThat(refs.contains(ref)).as("%s", report).isEqualTo(report.isAcknowledged()));
+    }
+  }
+}
