@@ -1,5 +1,10 @@
 package dev.legate.testing.benchmark;
 
+import java.io.File;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
@@ -68,7 +73,7 @@ final class ConsensusBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Closer closer = Closer.create()) {
       startSite(closer);
-      System.out.println("operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)");
+      System.out.println("operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)  wake-ups");
       for (int round = 0; round < 3; round++) {
         measure("warm-up", 16, ConsensusBenchmark::writeAndVerify);
       }
@@ -117,6 +122,7 @@ final class ConsensusBenchmark implements Callable<Integer> {
     Histogram micros = new ConcurrentHistogram(3);
     Deadline end = Deadline.after(PHASE_DURATION);
     Duration cpuBefore = getProcessCpuTime();
+Map<Path, Long> wakeUpsBefore = countWakeUpsByThread();
     Runnable client =
         () -> {
           ThreadLocalRandom random = ThreadLocalRandom.current();
@@ -132,15 +138,17 @@ final class ConsensusBenchmark implements Callable<Integer> {
         .limit(clientCount)
         .toList()
         .forEach(CompletableFuture::join);
+long wakeUpCount = countWakeUpsByThread().entrySet().stream().mapToLong(entry -> entry.getValue() - wakeUpsBefore.getOrDefault(entry.getKey(), 0L)).sum();
     System.out.printf(
-        "%-9s %7d %11d %9d %9d %11d %9d%n",
+        "%-9s %7d %11d %9d %9d %11d %9d %9.1f%n",
         name,
         clientCount,
         micros.getTotalCount() / PHASE_DURATION.toSeconds(),
         micros.getValueAtPercentile(50),
         micros.getValueAtPercentile(99),
         micros.getValueAtPercentile(99.9),
-        getProcessCpuTime().minus(cpuBefore).toNanos() / 1000 / micros.getTotalCount());
+        getProcessCpuTime().minus(cpuBefore).toNanos() / 1000 / micros.getTotalCount(),
+(double) wakeUpCount / micros.getTotalCount());
   }
 
   @CanIgnoreReturnValue
@@ -167,6 +175,20 @@ final class ConsensusBenchmark implements Callable<Integer> {
           "Stale read: projectId=%s",
           projectId);
     }
+  }
+
+  /** Returns the voluntary context switches of each live thread, or nothing outside Linux. */
+  private static Map<Path, Long> countWakeUpsByThread() {
+    String prefix = "voluntary_ctxt_switches:";
+    Map<Path, Long> counts = new HashMap<>();
+    for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+      try (Stream<String> lines = Files.lines(thread.toPath().resolve("status"))) {
+        lines.filter(line -> line.startsWith(prefix)).forEach(line -> counts.put(thread.toPath(), Long.valueOf(line.substring(prefix.length()).strip())));
+      } catch (IOException | UncheckedIOException e) {
+        // The thread has just exited.
+      }
+    }
+    return counts;
   }
 
   private static Duration getProcessCpuTime() {
