@@ -1,5 +1,7 @@
 package dev.legate.cluster.shard;
 
+import com.google.common.base.Stopwatch;
+import dev.legate.cluster.concurrent.Deadline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -25,6 +27,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 /** Makes a large file durable on a majority of a shard before a log entry names it. */
 final class FileReplicator {
   private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  // Nodes send signs of life even while their disks hang, so the size bounds the wait.
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   private record Answer(String node, Optional<String> failure) {}
 
@@ -52,7 +57,7 @@ final class FileReplicator {
       Thread.startVirtualThread(() -> answers.add(requestPull(node, request)));
     }
     try {
-      waitForMajority(placement, answers);
+      waitForMajority(placement, answers, Deadline.after(TransferService.DISK_WORK_TIMEOUT.plusSeconds(file.getSize() / MIN_BYTES_PER_SECOND)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RefusedException(Refusal.Code.UNAVAILABLE, "the upload was interrupted");
@@ -60,24 +65,30 @@ final class FileReplicator {
     recentlyReplicated.put(request, true);
   }
 
-  private void waitForMajority(ShardPlacement placement, BlockingQueue<Answer> answers)
-      throws InterruptedException {
+  private void waitForMajority(ShardPlacement placement, BlockingQueue<Answer> answers, Deadline deadline) throws InterruptedException {
     Set<String> pending = Placements.listHolders(placement);
     Map<String, String> failures = new TreeMap<>();
-    // The leader is awaited too, because its whole shard would wait while it fetched the file.
+    Stopwatch transfer = Stopwatch.createStarted();
     while (!Quorums.isMajority(
             placement.getMembersList(),
-            node -> !pending.contains(node) && !failures.containsKey(node))
-        || client.findLeader().filter(pending::contains).isPresent()) {
-      if (pending.isEmpty()) {
+            node -> !pending.contains(node) && !failures.containsKey(node))) {
+      Answer answer = pending.isEmpty() ? null : answers.poll(deadline.getRemaining().toMillis(), MILLISECONDS);
+      if (answer == null) {
+        pending.forEach(node -> failures.put(node, "timed out"));
         throw new RefusedException(
             Refusal.Code.UNAVAILABLE,
             "cannot store the upload on a majority of nodes: " + failures);
       }
+      pending.remove(answer.node());
+      answer.failure().ifPresent(failure -> failures.put(answer.node(), failure));
+    }
+    // The whole shard would wait while its leader fetched the file. One that takes more than twice
+    // as long as the majority loses its leadership over the entry instead.
+    Deadline leaderDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
+    while (client.findLeader().filter(pending::contains).isPresent() && !leaderDeadline.isExpired()) {
       Answer answer = answers.poll(LEADER_CHECK_INTERVAL.toMillis(), MILLISECONDS);
       if (answer != null) {
         pending.remove(answer.node());
-        answer.failure().ifPresent(failure -> failures.put(answer.node(), failure));
       }
     }
   }

@@ -59,6 +59,18 @@ class StalledDiskTest {
   }
 
   @Test
+  void largePushToIdleShardSucceedsWhileOneDiskHangs() {
+    TrackedBranch branch = new TrackedBranch(user, project, "large");
+    for (int index = 0; index < site.nodes().size(); index++) {
+      cluster.disk(site.node(index)).injectFault(DiskFault.HUNG_SYNC);
+      branch.tryPush(site.node((index + 1) % site.nodes().size()), 2 << 20).requireAcknowledged();
+      cluster.recoverFromFaults();
+    }
+
+    site.nodes().forEach(branch::verifyContent);
+  }
+
+  @Test
   void overloadedShardRefusesPushesWithoutWaitingAndRecovers() throws Exception {
     Map<String, PushReport> reportsByRef = new ConcurrentHashMap<>();
     CountDownLatch refusal = new CountDownLatch(1);
