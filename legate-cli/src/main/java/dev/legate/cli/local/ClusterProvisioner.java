@@ -98,10 +98,6 @@ final class ClusterProvisioner {
           .put("tokenFile", directory.adminTokenFile().toString());
     }
     configureFederation(config.putObject("federation"), node.site());
-    if (layout.listNodes().size() > Runtime.getRuntime().availableProcessors()) {
-      // A leader that only waits for a core must not be taken for a dead one.
-      config.putObject("cluster").put("electionTimeout", "1s");
-    }
     layout
         .spec()
         .configOverrides()
