@@ -1,5 +1,6 @@
 package dev.legate.cli;
 
+import dev.legate.cluster.concurrent.CarrierWatchdog;
 import dev.legate.server.config.ConfigException;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.node.LegateNode;
@@ -25,12 +26,13 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Class loading pins a virtual thread, and two pinned carriers can deadlock a small machine.
+    // Class loading pins a virtual thread, and two pinned carriers would stall a small machine.
     System.getProperties()
         .putIfAbsent(
             "jdk.virtualThreadScheduler.parallelism",
             String.valueOf(
                 Math.max(MIN_CARRIER_THREADS, Runtime.getRuntime().availableProcessors())));
+    CarrierWatchdog.startWatching();
     // gRPC and Lucene log through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();

@@ -1,10 +1,9 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.concurrent.Deadline;
-import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +62,7 @@ public final class ConsensusNode implements AutoCloseable {
     this.settings = settings;
     this.config = config;
     this.peers = peers;
-electionTimeout = new ElectionTimeout(config.electionTimeout());
+    electionTimeout = new ElectionTimeout(config.electionTimeout());
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, peers::findAddress);
@@ -73,7 +73,7 @@ electionTimeout = new ElectionTimeout(config.electionTimeout());
     client.start();
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
     generationTask.start();
-ticker.start();
+    ticker.start();
   }
 
   public String nodeName() {
@@ -122,7 +122,7 @@ ticker.start();
     server.close();
     client.close();
     ticker.close();
-generationTask.close();
+    generationTask.close();
   }
 
   /** Polls do not wait for a slow member, so without sharing their calls would pile up on it. */

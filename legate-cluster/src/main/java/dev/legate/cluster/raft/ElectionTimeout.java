@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAccumulator;
+
 /**
  * The silence after which this node takes a leader for lost. It grows while threads and heartbeats
  * are repeatedly late, because on a starved machine an election only adds to the load.

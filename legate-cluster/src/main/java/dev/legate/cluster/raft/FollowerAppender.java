@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -89,7 +88,7 @@ final class FollowerAppender extends LogAppenderBase {
         if (isRequestDue()) {
           replicate();
         } else {
-signal.await(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS);
+          signal.await(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS);
         }
       }
     } catch (IllegalStateException e) {

@@ -1,8 +1,10 @@
 package dev.legate.cluster.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.legate.cluster.concurrent.Deadline;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 /** Tells a follower whether its leader is lost or merely late. */
 final class LeaderContact {
   private record Contact(String leader, long term, long nanoTime) {}
@@ -54,7 +56,8 @@ final class LeaderContact {
     return !lostAt.isExpired()
         && consensus
             .requestStatus(contact.leader(), groupId)
-            .thenApply(status -> status.filter(found -> found.getLeader().equals(contact.leader())).isPresent())
+            .thenApply(status ->
+                status.filter(found -> found.getLeader().equals(contact.leader())).isPresent())
             .completeOnTimeout(true, timeout.getHeartbeatInterval().toNanos(), NANOSECONDS)
             .join()
         && !lostAt.isExpired();

@@ -47,7 +47,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     this.groupId = groupId;
     this.guard = guard;
     this.stateMachine = stateMachine;
-leaderContact = new LeaderContact(consensus, groupId);
+    leaderContact = new LeaderContact(consensus, groupId);
   }
 
   byte[] receiveEntries(ByteString content) throws IOException {
@@ -62,7 +62,7 @@ leaderContact = new LeaderContact(consensus, groupId);
           .toByteArray();
     }
     leaderContact.recordRequest(request.getLeaderTerm());
-RaftServer.Division division = stateMachine.getDivision();
+    RaftServer.Division division = stateMachine.getDivision();
     // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
     // must wait for the flush of the first, and must fail if that flush did.
     synchronized (appendMonitor) {
@@ -77,8 +77,9 @@ RaftServer.Division division = stateMachine.getDivision();
         }
         stateMachine.syncAfterTruncation(lastIndex);
       }
-      leaderContact.recordReply(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
-return reply.toByteArray();
+      leaderContact.recordReply(
+          request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
+      return reply.toByteArray();
     }
   }
 

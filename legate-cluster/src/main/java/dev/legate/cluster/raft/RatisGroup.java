@@ -105,8 +105,8 @@ final class RatisGroup implements ConsensusGroup {
     }
     division = stateMachine.getDivision();
     RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()));
-Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
-stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
+    Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
+    stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
     monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
@@ -158,7 +158,8 @@ stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
         .setLeader(findLeader().orElse(""))
         .setLeading(
             leading && recovered && term == latestTerm && stateMachine.findFailure().isEmpty())
-        .setFlushIndex(division.getRaftLog().getFlushIndex()).setCommitIndex(commitIndex)
+        .setFlushIndex(division.getRaftLog().getFlushIndex())
+        .setCommitIndex(commitIndex)
         .setAppliedIndex(stateMachine.getLastAppliedTermIndex().getIndex())
         .setLastTerm(lastEntry.term())
         .setLastIndex(lastEntry.index())
@@ -316,7 +317,9 @@ stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
       recoveryRecorded = true;
     }
     endpoint.probeSlowFollowers();
-    stallDetector.checkProgress(status).ifPresent(failure -> stateMachine.notifyLogFailed(failure, null));
+    stallDetector
+        .checkProgress(status)
+        .ifPresent(failure -> stateMachine.notifyLogFailed(failure, null));
   }
 
   private void compareLogs() {

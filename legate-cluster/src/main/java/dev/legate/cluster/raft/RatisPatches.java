@@ -2,21 +2,21 @@ package dev.legate.cluster.raft;
 
 import com.google.common.util.concurrent.ForwardingExecutorService;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.reflect.Field;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
-import java.lang.reflect.Field;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
 
 /**
  * Replaces the executors and timers of a started Ratis server that no setting controls.
  *
- * <p>It sets private fields of Ratis 3.3.1. No patch changes what Raft decides, only on which thread
- * and when. If an upgrade of Ratis renames a field, no member opens and every test fails.
+ * <p>It sets private fields of Ratis 3.3.1. No patch changes what Raft decides, only on which
+ * thread and when. If an upgrade of Ratis renames a field, no member opens and every test fails.
  */
 final class RatisPatches {
   private RatisPatches() {}

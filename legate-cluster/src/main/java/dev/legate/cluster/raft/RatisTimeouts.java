@@ -5,6 +5,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
+
 /** Gives Ratis's one pair of timeouts the value that suits the member's present role. */
 final class RatisTimeouts implements DivisionProperties {
   private final DivisionProperties defaults;
@@ -26,7 +27,8 @@ final class RatisTimeouts implements DivisionProperties {
   public TimeDuration maxRpcTimeout() {
     if (member.isLeader()) {
       // The time without replies after which it steps down. No read depends on that.
-      return RatisProperties.convert(timeout.getCurrent().plus(timeout.getMinimum().multipliedBy(3)));
+      return RatisProperties.convert(
+          timeout.getCurrent().plus(timeout.getMinimum().multipliedBy(3)));
     }
     // A follower's timer stays short, and LeaderContact decides whether an election follows.
     Duration base = member.isCandidate() ? timeout.getCurrent() : timeout.getMinimum();

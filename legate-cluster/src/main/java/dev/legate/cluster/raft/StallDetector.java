@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Ends the leadership of a member whose disk hangs. Ratis commits nothing that the leader has not
  * flushed and acknowledges nothing that it has not applied, yet its heartbeats prevent elections.
@@ -31,7 +32,8 @@ final class StallDetector {
   private long observedAppliedIndex;
   private Duration stall = Duration.ZERO;
 
-  StallDetector(ConsensusNode consensus, int groupId, ConsensusGroup group, Duration checkInterval) {
+  StallDetector(
+      ConsensusNode consensus, int groupId, ConsensusGroup group, Duration checkInterval) {
     this.consensus = consensus;
     this.groupId = groupId;
     this.group = group;
@@ -47,7 +49,8 @@ final class StallDetector {
     observedAppliedIndex = own.getAppliedIndex();
     // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
     stall = stalled ? stall.plus(checkInterval) : Duration.ZERO;
-    if (stall.compareTo(Comparators.max(TRANSFER_AFTER, consensus.electionTimeout().getCurrent())) < 0) {
+    if (stall.compareTo(Comparators.max(TRANSFER_AFTER, consensus.electionTimeout().getCurrent()))
+        < 0) {
       followers.clear();
       return Optional.empty();
     }

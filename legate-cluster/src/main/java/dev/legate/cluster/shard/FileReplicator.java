@@ -1,12 +1,12 @@
 package dev.legate.cluster.shard;
 
-import com.google.common.base.Stopwatch;
-import dev.legate.cluster.concurrent.Deadline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.Empty;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.GroupClient;
@@ -57,7 +57,12 @@ final class FileReplicator {
       Thread.startVirtualThread(() -> answers.add(requestPull(node, request)));
     }
     try {
-      waitForMajority(placement, answers, Deadline.after(TransferService.DISK_WORK_TIMEOUT.plusSeconds(file.getSize() / MIN_BYTES_PER_SECOND)));
+      waitForMajority(
+          placement,
+          answers,
+          Deadline.after(
+              TransferService.DISK_WORK_TIMEOUT.plusSeconds(
+                  file.getSize() / MIN_BYTES_PER_SECOND)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RefusedException(Refusal.Code.UNAVAILABLE, "the upload was interrupted");
@@ -65,14 +70,17 @@ final class FileReplicator {
     recentlyReplicated.put(request, true);
   }
 
-  private void waitForMajority(ShardPlacement placement, BlockingQueue<Answer> answers, Deadline deadline) throws InterruptedException {
+  private void waitForMajority(
+      ShardPlacement placement, BlockingQueue<Answer> answers, Deadline deadline)
+      throws InterruptedException {
     Set<String> pending = Placements.listHolders(placement);
     Map<String, String> failures = new TreeMap<>();
     Stopwatch transfer = Stopwatch.createStarted();
     while (!Quorums.isMajority(
-            placement.getMembersList(),
-            node -> !pending.contains(node) && !failures.containsKey(node))) {
-      Answer answer = pending.isEmpty() ? null : answers.poll(deadline.getRemaining().toMillis(), MILLISECONDS);
+        placement.getMembersList(),
+        node -> !pending.contains(node) && !failures.containsKey(node))) {
+      Answer answer =
+          pending.isEmpty() ? null : answers.poll(deadline.getRemaining().toMillis(), MILLISECONDS);
       if (answer == null) {
         pending.forEach(node -> failures.put(node, "timed out"));
         throw new RefusedException(
@@ -85,7 +93,8 @@ final class FileReplicator {
     // The whole shard would wait while its leader fetched the file. One that takes more than twice
     // as long as the majority loses its leadership over the entry instead.
     Deadline leaderDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
-    while (client.findLeader().filter(pending::contains).isPresent() && !leaderDeadline.isExpired()) {
+    while (client.findLeader().filter(pending::contains).isPresent()
+        && !leaderDeadline.isExpired()) {
       Answer answer = answers.poll(LEADER_CHECK_INTERVAL.toMillis(), MILLISECONDS);
       if (answer != null) {
         pending.remove(answer.node());

@@ -1,8 +1,7 @@
 package dev.legate.cluster.shard;
 
-import io.micrometer.core.instrument.TimeGauge;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,6 +14,7 @@ import dev.legate.cluster.topology.Placements;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.storage.LogPosition;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.TimeGauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -54,7 +54,11 @@ public final class ShardRegistry implements AutoCloseable {
         shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
     registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
     registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
-TimeGauge.builder("legate.cluster.election.timeout", () -> context.consensus().getElectionTimeout().toMillis(), MILLISECONDS).register(context.meters());
+    TimeGauge.builder(
+            "legate.cluster.election.timeout",
+            () -> context.consensus().getElectionTimeout().toMillis(),
+            MILLISECONDS)
+        .register(context.meters());
   }
 
   public void start() {

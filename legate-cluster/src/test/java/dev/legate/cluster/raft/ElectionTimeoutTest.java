@@ -1,9 +1,11 @@
 package dev.legate.cluster.raft;
 
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
 class ElectionTimeoutTest {
   private final ElectionTimeout timeout = new ElectionTimeout(Duration.ofMillis(200));
 

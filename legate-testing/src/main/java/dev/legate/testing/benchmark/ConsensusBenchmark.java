@@ -1,10 +1,5 @@
 package dev.legate.testing.benchmark;
 
-import java.io.File;
-import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
@@ -30,12 +25,17 @@ import dev.legate.storage.StorageConfig;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +73,8 @@ final class ConsensusBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Closer closer = Closer.create()) {
       startSite(closer);
-      System.out.println("operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)  wake-ups");
+      System.out.println(
+          "operation clients  per second  p50 (us)  p99 (us)  p99.9 (us)  CPU (us)  wake-ups");
       for (int round = 0; round < 3; round++) {
         measure("warm-up", 16, ConsensusBenchmark::writeAndVerify);
       }
@@ -122,7 +123,7 @@ final class ConsensusBenchmark implements Callable<Integer> {
     Histogram micros = new ConcurrentHistogram(3);
     Deadline end = Deadline.after(PHASE_DURATION);
     Duration cpuBefore = getProcessCpuTime();
-Map<Path, Long> wakeUpsBefore = countWakeUpsByThread();
+    Map<Path, Long> wakeUpsBefore = countWakeUpsByThread();
     Runnable client =
         () -> {
           ThreadLocalRandom random = ThreadLocalRandom.current();
@@ -138,7 +139,10 @@ Map<Path, Long> wakeUpsBefore = countWakeUpsByThread();
         .limit(clientCount)
         .toList()
         .forEach(CompletableFuture::join);
-long wakeUpCount = countWakeUpsByThread().entrySet().stream().mapToLong(entry -> entry.getValue() - wakeUpsBefore.getOrDefault(entry.getKey(), 0L)).sum();
+    long wakeUpCount =
+        countWakeUpsByThread().entrySet().stream()
+            .mapToLong(entry -> entry.getValue() - wakeUpsBefore.getOrDefault(entry.getKey(), 0L))
+            .sum();
     System.out.printf(
         "%-9s %7d %11d %9d %9d %11d %9d %9.1f%n",
         name,
@@ -148,7 +152,7 @@ long wakeUpCount = countWakeUpsByThread().entrySet().stream().mapToLong(entry ->
         micros.getValueAtPercentile(99),
         micros.getValueAtPercentile(99.9),
         getProcessCpuTime().minus(cpuBefore).toNanos() / 1000 / micros.getTotalCount(),
-(double) wakeUpCount / micros.getTotalCount());
+        (double) wakeUpCount / micros.getTotalCount());
   }
 
   @CanIgnoreReturnValue
@@ -181,9 +185,13 @@ long wakeUpCount = countWakeUpsByThread().entrySet().stream().mapToLong(entry ->
   private static Map<Path, Long> countWakeUpsByThread() {
     String prefix = "voluntary_ctxt_switches:";
     Map<Path, Long> counts = new HashMap<>();
-    for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+    for (File thread :
+        Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
       try (Stream<String> lines = Files.lines(thread.toPath().resolve("status"))) {
-        lines.filter(line -> line.startsWith(prefix)).forEach(line -> counts.put(thread.toPath(), Long.valueOf(line.substring(prefix.length()).strip())));
+        lines
+            .filter(line -> line.startsWith(prefix))
+            .forEach(line ->
+                counts.put(thread.toPath(), Long.valueOf(line.substring(prefix.length()).strip())));
       } catch (IOException | UncheckedIOException e) {
         // The thread has just exited.
       }

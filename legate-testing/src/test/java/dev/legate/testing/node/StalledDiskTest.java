@@ -1,11 +1,17 @@
 package dev.legate.testing.node;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Maps;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PushReport;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.DiskFault;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.util.List;
@@ -20,11 +26,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.legate.testing.client.PushReport;
-import dev.legate.testing.cluster.TestNode;
-import dev.legate.testing.cluster.TestSite;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -88,7 +89,8 @@ class StalledDiskTest {
         };
     TrackedBranch main = new TrackedBranch(user, project, "main");
     main.push(site.node(0));
-    site.nodes().forEach(node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, RAFT_LOG_GLOB));
+    site.nodes()
+        .forEach(node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, RAFT_LOG_GLOB));
 
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Boolean>> clients =
@@ -106,7 +108,8 @@ class StalledDiskTest {
       main.push(node);
       Set<String> refs = node.smartHttp(user, project).listRefsForPush().keySet();
       Maps.filterValues(reportsByRef, report -> !report.isOutcomeUnknown())
-          .forEach((ref, report) -> assertThat(refs.contains(ref)).as("%s", report).isEqualTo(report.isAcknowledged()));
+          .forEach((ref, report) ->
+              assertThat(refs.contains(ref)).as("%s", report).isEqualTo(report.isAcknowledged()));
     }
   }
 }
