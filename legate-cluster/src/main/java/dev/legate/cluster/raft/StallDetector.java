@@ -18,7 +18,12 @@ import org.slf4j.LoggerFactory;
  */
 final class StallDetector {
   private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
-  private static final Duration TRANSFER_AFTER = Duration.ofSeconds(1);
+  private static final Duration POLL_AFTER = Duration.ofMillis(400);
+
+  /**
+   * Like {@link #FAIL_AFTER}, it counts only the time for which a quorum is ahead of the leader.
+   */
+  private static final Duration TRANSFER_AFTER = Duration.ofMillis(400);
 
   /** Ratis refuses a transfer during a change of members. */
   private static final Duration FAIL_AFTER = Duration.ofSeconds(5);
@@ -31,6 +36,7 @@ final class StallDetector {
   private final AtomicBoolean transferring = new AtomicBoolean();
   private long observedAppliedIndex;
   private Duration stall = Duration.ZERO;
+  private Duration lag = Duration.ZERO;
 
   StallDetector(
       ConsensusNode consensus, int groupId, ConsensusGroup group, Duration checkInterval) {
@@ -49,8 +55,8 @@ final class StallDetector {
     observedAppliedIndex = own.getAppliedIndex();
     // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
     stall = stalled ? stall.plus(checkInterval) : Duration.ZERO;
-    if (stall.compareTo(Comparators.max(TRANSFER_AFTER, consensus.electionTimeout().getCurrent()))
-        < 0) {
+    if (stall.compareTo(POLL_AFTER) < 0) {
+      lag = Duration.ZERO;
       followers.clear();
       return Optional.empty();
     }
@@ -63,11 +69,12 @@ final class StallDetector {
             .map(MemberStatus::getNode)
             .toList();
     // Without a working quorum elsewhere, as when all disks are slow, no leader would do better.
-    if (!Quorums.isQuorum(own, successors::contains)) {
-      stall = Comparators.min(stall, FAIL_AFTER.minus(TRANSFER_AFTER));
-    } else if (stall.compareTo(FAIL_AFTER) > 0) {
+    lag = Quorums.isQuorum(own, successors::contains) ? lag.plus(checkInterval) : Duration.ZERO;
+    if (lag.compareTo(FAIL_AFTER) > 0) {
       return Optional.of(new IOException("The disk has stored no entry for " + stall));
-    } else if (transferring.compareAndSet(false, true)) {
+    }
+    if (lag.compareTo(Comparators.max(TRANSFER_AFTER, consensus.getElectionTimeout())) >= 0
+        && transferring.compareAndSet(false, true)) {
       consensus.executor().execute(() -> transferLeadership(successors.getFirst()));
     }
     return Optional.empty();

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class StalledDiskTest {
-  private static final String RAFT_LOG_GLOB = "*/log_inprogress_*";
+  private static final String PROJECT_SHARD_LOG_GLOB = "*/shard-[1-9]*/log_inprogress_*";
   private static final String OVERLOAD_REASON = "try again shortly";
 
   // Together these exceed one user's share of cluster.maxQueuedBytes.
@@ -90,7 +90,8 @@ class StalledDiskTest {
     TrackedBranch main = new TrackedBranch(user, project, "main");
     main.push(site.node(0));
     site.nodes()
-        .forEach(node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, RAFT_LOG_GLOB));
+        .forEach(
+            node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, PROJECT_SHARD_LOG_GLOB));
 
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Boolean>> clients =
