@@ -23,7 +23,7 @@ import java.util.zip.GZIPInputStream;
 /** A browser without scripts: it keeps cookies and submits forms, but follows no redirect. */
 public final class WebSession {
   private static final Pattern CSRF_TOKEN = Pattern.compile("name=\"_csrf\" value=\"([^\"]+)\"");
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final URI baseUrl;
   private final HttpClient http =

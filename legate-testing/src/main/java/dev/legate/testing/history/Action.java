@@ -20,7 +20,10 @@ sealed interface Action {
   /** A push that opens a review with a unique {@code title}. */
   record OpenReview(String title, int number) implements Action {}
 
-  /** A read of a review, whose {@code title} is empty if it was not found. */
+  /** A push of {@code commitId} as the second revision of an approved review, during its merge. */
+  record PushRevision(int number, String commitId, boolean toSourceBranch) implements Action {}
+
+  /** A read of or a search for a review, whose {@code title} is empty if it was not found. */
   record ReadReview(int number, String title, boolean merged) implements Action {}
 
   /** A comment or a vote with a unique {@code body}. Repeats share an idempotency key. */
@@ -30,10 +33,14 @@ sealed interface Action {
   record ReadComments(int number, List<String> bodies) implements Action {}
 
   /**
-   * The only attempt to merge a review, which {@code ownerSite} owns, into the protected branch.
+   * A merge of a review into the protected branch. Repeats share an idempotency key, and {@code
+   * ownerSite} owns the review at the first attempt. A web form reports no {@code commitId}.
    */
   record Merge(int number, String ownerSite, String commitId) implements Action {}
 
   /** A request to lease {@code scope} to {@code site}, which may own it unless it is unused. */
   record MoveLease(String scope, String site, boolean unusedScope) implements Action {}
+
+  /** The creation of the operation's project. Repeats share an idempotency key. */
+  record CreateProject(long id) implements Action {}
 }

@@ -142,6 +142,12 @@ final class BranchClient {
       ObjectId newId = exists && isDeletion ? ObjectId.zeroId() : createCommit(pack, parentId);
       commands.add(new RefCommand(ref, oldId, newId));
     }
+    sendPush(project, commands, pack, discardsCommits);
+  }
+
+  /** Pushes, and then reads the first ref. */
+  void sendPush(
+      TestProject project, List<RefCommand> commands, PackBuilder pack, boolean discardsCommits) {
     Push push = new Push(commands.stream().map(BranchClient::toChange).toList(), discardsCommits);
     ClientSession session = context.openSession(project);
     session.execute(
@@ -152,7 +158,7 @@ final class BranchClient {
               session.smartHttp(user).push(commands, isAtomic, pack.build(), List.of()));
           return push;
         });
-    readRef(project, refs.getFirst());
+    readRef(project, commands.getFirst().ref());
   }
 
   private ObjectId createCommit(PackBuilder pack, ObjectId parentId) {

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -22,8 +25,14 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class CheckHistory implements Callable<Integer> {
+  /** Each change of membership uses up one of a site's spare nodes. */
+  private static final int SPARE_NODE_COUNT = 6;
+
   @Option(names = "--minutes", description = "Minimum duration of the phase with faults.")
   private int minutes = 5;
+
+  @Option(names = "--projects", description = "Projects that the clients share.")
+  private int projectCount = 6;
 
   @Option(names = "--clients", description = "Concurrent clients, divided among the sites.")
   private int clientCount = 48;
@@ -42,6 +51,19 @@ public final class CheckHistory implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The cluster.json of a running cluster, into which you inject the faults.")
   private @Nullable Path descriptorFile;
+
+  @Option(
+      names = "--cuts",
+      paramLabel = "FILE",
+      description = "With --cluster: a line with the ISO 8601 start and end of each link cut.")
+  private Optional<Path> cutsFile = Optional.empty();
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Kinds of fault to inject.")
+  private Set<Fault.Kind> faultKinds = EnumSet.allOf(Fault.Kind.class);
 
   @Option(names = "--sites", split = ",", description = "Site names, the primary first.")
   private String[] sites = {"frankfurt", "bangalore"};
@@ -65,7 +87,13 @@ public final class CheckHistory implements Callable<Integer> {
             : new ClusterClient(ClusterDescriptor.read(descriptorFile));
     HistoryRun.Settings settings =
         new HistoryRun.Settings(
-            Duration.ofMinutes(minutes), clientCount, Duration.ofMillis(thinkMillis), seed);
+            Duration.ofMinutes(minutes),
+            projectCount,
+            clientCount,
+            Duration.ofMillis(thinkMillis),
+            faultKinds,
+            seed,
+            cutsFile);
     Report report = HistoryRun.execute(cluster, settings, outputDirectory);
     Files.writeString(outputDirectory.resolve("report.txt"), report.format());
     System.out.print(report.format());
@@ -82,6 +110,11 @@ public final class CheckHistory implements Callable<Integer> {
   private TestCluster startCluster() {
     TestCluster.Builder builder = HistoryRun.configureCluster();
     configOverrides.forEach(builder::config);
-    return builder.sites(sites).nodesPerSite(nodeCount).parentDirectory(outputDirectory).start();
+    return builder
+        .sites(sites)
+        .nodesPerSite(nodeCount)
+        .spareNodesPerSite(SPARE_NODE_COUNT)
+        .parentDirectory(outputDirectory)
+        .start();
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.testing.history;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.Push;
@@ -9,8 +11,13 @@ import java.util.Map;
 
 /** No operation that began and ended within one cut acted on a guess about the other site. */
 final class DisconnectionCheck extends Check {
+  private final ListMultimap<ProjectKey<Integer>, Operation<Merge>> mergeAttempts;
+
   DisconnectionCheck(History history) {
     super(history);
+    mergeAttempts =
+        Multimaps.index(
+            history.selectAll(Merge.class), merge -> merge.qualify(merge.action().number()));
   }
 
   @Override
@@ -18,7 +25,8 @@ final class DisconnectionCheck extends Check {
     for (Fault fault : history.faults()) {
       if (fault.kind() == Fault.Kind.CUT_LINK) {
         List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
-        History cut = new History(history.primarySite(), covered, List.of(fault), List.of());
+        History cut =
+            new History(history.primarySite(), covered, List.of(fault), List.of(), List.of());
         checkSingleWriter(cut);
         checkMerges(cut);
         checkLeaseMoves(cut);
@@ -40,8 +48,13 @@ final class DisconnectionCheck extends Check {
 
   private void checkMerges(History cut) {
     for (Operation<Merge> merge : cut.selectAcknowledged(Merge.class)) {
-      if (!merge.site().equals(cut.primarySite())
-          || !merge.action().ownerSite().equals(cut.primarySite())) {
+      boolean needsBothSites =
+          !merge.site().equals(cut.primarySite())
+              || !merge.action().ownerSite().equals(cut.primarySite());
+      // An attempt before the cut may have merged the review, or moved its lease.
+      Operation<Merge> firstAttempt =
+          mergeAttempts.get(merge.qualify(merge.action().number())).getFirst();
+      if (needsBothSites && cut.faults().getFirst().covers(firstAttempt)) {
         report(
             Promise.P5,
             "A merge that needs both sites succeeded during a cut",

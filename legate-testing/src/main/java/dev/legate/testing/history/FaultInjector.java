@@ -1,9 +1,9 @@
 package dev.legate.testing.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.legate.cli.CommandException;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.DiskFault;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,25 +22,28 @@ import java.util.random.RandomGenerator;
  * between them. A site recovers fully between faults, so it never lacks more than one disk.
  */
 final class FaultInjector {
-  static final Set<Kind> SITE_FAULTS = EnumSet.range(Kind.KILL_NODE, Kind.STALE_MAJORITY);
+  static final Set<Kind> SITE_FAULTS = EnumSet.range(Kind.KILL_NODE, Kind.RESTORE_SITE);
   static final Set<Kind> LINK_FAULTS = EnumSet.range(Kind.CUT_LINK, Kind.FLAP_LINK);
 
   private static final int FLAP_COUNT = 4;
 
   private final TestCluster cluster;
-  private final TestSite site;
+  private final SiteOperator operator;
+  private final Lock clientPauseLock;
   private final FaultSchedule schedule;
   private final Recorder recorder;
   private final RandomGenerator random;
 
   FaultInjector(
       TestCluster cluster,
+      Workspace workspace,
       TestSite site,
       FaultSchedule schedule,
       Recorder recorder,
       RandomGenerator random) {
     this.cluster = cluster;
-    this.site = site;
+    operator = new SiteOperator(cluster, site, workspace.membership(), recorder);
+    clientPauseLock = workspace.requestLock().writeLock();
     this.schedule = schedule;
     this.recorder = recorder;
     this.random = random;
@@ -47,39 +51,66 @@ final class FaultInjector {
 
   /** Injects the next fault, undoes it and waits for recovery. */
   void injectFault() {
-    Kind kind = schedule.drawKind();
-    List<TestNode> nodes = shuffle(site.nodes());
+    Kind kind = drawKind();
+    List<TestNode> nodes = shuffle(operator.getMembers().nodes());
     TestNode node = nodes.getFirst();
     Runnable undo =
         switch (kind) {
           case KILL_NODE -> killNode(node);
+          case STOP_NODE -> stopNode(node);
           case PAUSE_NODE -> pauseNode(node);
           case ISOLATE_NODE -> isolateNode(node);
+          case CUT_NODE_LINK -> cutNodeLink(node);
           case WIPE_NODE -> wipeNode(node);
           case ROLL_BACK_NODE -> rollBackNode(node);
+          case HANG_DISK -> injectDiskFault(node, DiskFault.HUNG_SYNC);
+          case FAIL_DISK ->
+              injectDiskFault(
+                  node, random.nextBoolean() ? DiskFault.FAILED_SYNC : DiskFault.FAILED_WRITE);
+          case FILL_DISK -> injectDiskFault(node, DiskFault.FULL);
           case CRASH_SITE -> crashSite();
           case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1));
+          case ADD_AND_REMOVE_NODE -> addAndRemoveNode(node);
+          case REPLACE_NODE -> replaceNode(node);
+          case RESTORE_SITE -> restoreSite();
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
           case FLAP_LINK -> flapLink();
         };
     long startNanos = recorder.getElapsedNanos();
     boolean isSiteFault = SITE_FAULTS.contains(kind);
-    sleepBetween(500, isSiteFault ? 4_000 : 10_000);
+    // A node takes several seconds to notice a hung disk or a silent link.
+    boolean isSilent = !isSiteFault || kind == Kind.HANG_DISK || kind == Kind.CUT_NODE_LINK;
+    sleepBetween(500, isSilent ? 10_000 : 4_000);
     String target = isSiteFault ? node.name() : "link";
+    if (kind == Kind.RESTORE_SITE) {
+      operator.awaitRecovery();
+      target = node.site();
+    }
     recorder.addFault(new Fault(kind, target, startNanos, recorder.getElapsedNanos()));
     undo.run();
     if (isSiteFault) {
-      awaitRecovery();
+      operator.awaitRecovery();
       sleepBetween(1_000, 5_000);
-      awaitRecovery();
+      operator.awaitRecovery();
     } else {
       sleepBetween(4_000, 12_000);
     }
   }
 
+  private Kind drawKind() {
+    Kind kind = schedule.drawKind();
+    boolean needsSpareNode = kind == Kind.ADD_AND_REMOVE_NODE || kind == Kind.REPLACE_NODE;
+    return needsSpareNode && !operator.hasSpareNode() ? Kind.WIPE_NODE : kind;
+  }
+
   private Runnable killNode(TestNode node) {
     cluster.process(node).kill();
+    return () -> cluster.startNode(node);
+  }
+
+  private Runnable stopNode(TestNode node) {
+    cluster.process(node).stop();
     return () -> cluster.startNode(node);
   }
 
@@ -93,6 +124,11 @@ final class FaultInjector {
     return () -> cluster.reconnectNode(node);
   }
 
+  private Runnable cutNodeLink(TestNode node) {
+    cluster.cutLink(node);
+    return () -> cluster.healLink(node);
+  }
+
   private Runnable wipeNode(TestNode node) {
     cluster.wipeNode(node);
     return () -> cluster.startNode(node);
@@ -104,9 +140,14 @@ final class FaultInjector {
     return () -> cluster.startNode(node);
   }
 
+  private Runnable injectDiskFault(TestNode node, DiskFault fault) {
+    cluster.disk(node).injectFault(fault);
+    return cluster.disk(node)::clearFault;
+  }
+
   private Runnable crashSite() {
-    cluster.killSite(site);
-    return () -> site.nodes().forEach(cluster::startNode);
+    cluster.killSite(operator.getMembers());
+    return () -> operator.getMembers().nodes().forEach(cluster::startNode);
   }
 
   /** Leaves a majority running in which no node has the latest writes. It must not elect. */
@@ -117,7 +158,7 @@ final class FaultInjector {
     }
     cluster.process(lagging).kill();
     sleepBetween(3_000, 4_000);
-    cluster.killSite(site);
+    cluster.killSite(operator.getMembers());
     if (isRollback) {
       cluster.rollBackDisk(damaged);
     } else {
@@ -133,7 +174,47 @@ final class FaultInjector {
                     node.anonymousApi().isAvailable("/healthz")
                         || !cluster.process(node).isRunning()));
     sleepBetween(2_000, 3_000);
-    return () -> site.nodes().forEach(cluster::startNode);
+    return () -> operator.getMembers().nodes().forEach(cluster::startNode);
+  }
+
+  private Runnable addAndRemoveNode(TestNode removedNode) {
+    operator.addSpareNode();
+    if (random.nextBoolean()) {
+      operator.awaitRecovery();
+    }
+    return () -> operator.removeNode(removedNode);
+  }
+
+  private Runnable replaceNode(TestNode node) {
+    cluster.wipeNode(node);
+    return () -> operator.replaceWithSpareNode(node);
+  }
+
+  /**
+   * Destroys the site at a moment when the backup or a peer has each acknowledged write, so that no
+   * loss is excused.
+   */
+  private Runnable restoreSite() {
+
+    boolean isBackupOutdated = random.nextInt(3) > 0;
+    if (isBackupOutdated) {
+      operator.createBackup();
+      sleepBetween(1_000, 4_000);
+    }
+    clientPauseLock.lock();
+    try {
+      if (isBackupOutdated) {
+        cluster.awaitConvergence();
+      } else {
+        operator.createBackup();
+      }
+      cluster.killSite(operator.getMembers());
+    } finally {
+      clientPauseLock.unlock();
+    }
+
+    operator.restoreBackup();
+    return schedule::endRestore;
   }
 
   private Runnable cutLink() {
@@ -163,40 +244,8 @@ final class FaultInjector {
     cluster.process(node).kill();
     cluster.saveDisk(node);
     cluster.startNode(node);
-    awaitRecovery();
+    operator.awaitRecovery();
     sleepBetween(1_000, 2_000);
-  }
-
-  private void awaitRecovery() {
-    if (!Polling.waitUntil(ClusterClient.TIMEOUT, this::hasRecovered)) {
-      throw new AssertionError(
-          "%s did not recover in %s: %s"
-              .formatted(site.name(), ClusterClient.TIMEOUT, listProblems()));
-    }
-  }
-
-  private boolean hasRecovered() {
-    for (TestNode node : site.nodes()) {
-      if (!cluster.process(node).isRunning()) {
-        recorder.addViolation(
-            Violation.of(
-                Promise.RECOVERY, "A node exited on its own", cluster.process(node).getLogFile()));
-        cluster.startNode(node);
-      }
-    }
-    return site.nodes().stream().allMatch(TestNode::isReady) && listProblems().isEmpty();
-  }
-
-  /** Readiness alone is not enough: a node is ready while it proxies for a stuck replica. */
-  private List<String> listProblems() {
-    try {
-      return site.api(cluster.admin()).get("/api/legate/v1/nodes").findValues("problems").stream()
-          .filter(problems -> !problems.isEmpty())
-          .map(String::valueOf)
-          .toList();
-    } catch (CommandException e) {
-      return List.of(e.toString());
-    }
   }
 
   private <T> List<T> shuffle(List<T> elements) {

@@ -11,6 +11,7 @@ final class FaultSchedule {
   private final List<Fault.Kind> remaining = new ArrayList<>();
   private final Set<Fault.Kind> kinds;
   private final RandomGenerator random;
+  private boolean isRestoring;
 
   FaultSchedule(Set<Fault.Kind> kinds, RandomGenerator random) {
     this.kinds = kinds;
@@ -22,6 +23,18 @@ final class FaultSchedule {
       remaining.addAll(kinds);
       Collections.shuffle(remaining, random);
     }
-    return remaining.removeLast();
+    Fault.Kind kind = remaining.removeLast();
+    if (kind == Fault.Kind.RESTORE_SITE) {
+      // Two sites that are restored at once lose what each would have recovered from the other.
+      if (isRestoring) {
+        return Fault.Kind.CRASH_SITE;
+      }
+      isRestoring = true;
+    }
+    return kind;
+  }
+
+  synchronized void endRestore() {
+    isRestoring = false;
   }
 }

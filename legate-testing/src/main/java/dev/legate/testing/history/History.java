@@ -15,6 +15,7 @@ record History(
     String primarySite,
     List<Operation<?>> operations,
     List<Fault> faults,
+    List<Delivery> deliveries,
     List<ProjectState> finalStates) {
 
   @SuppressWarnings("unchecked") // Guarded by isInstance.
@@ -38,10 +39,17 @@ record History(
     return List.copyOf(states.values());
   }
 
+  /** Returns an empty state if {@code project} does not exist. */
   ProjectState getReferenceState(String project) {
     return finalStates.stream()
         .filter(state -> state.project().equals(project))
         .findFirst()
-        .orElseThrow();
+        .orElseGet(() -> new ProjectState("", project, 0, Map.of(), Map.of(), List.of()));
+  }
+
+  List<Fault> listRestores(String site) {
+    return faults.stream()
+        .filter(fault -> fault.kind() == Fault.Kind.RESTORE_SITE && fault.target().equals(site))
+        .toList();
   }
 }

@@ -15,6 +15,8 @@ final class HistoryChecker {
             new RefWriteCheck(history),
             new RefReadCheck(history),
             new ReviewCheck(history),
+            new ProjectCheck(history),
+            new WebhookCheck(history),
             new DisconnectionCheck(history))) {
       violations.addAll(check.findViolations());
     }

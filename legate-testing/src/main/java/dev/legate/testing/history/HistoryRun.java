@@ -1,5 +1,10 @@
 package dev.legate.testing.history;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.local.Polling;
@@ -7,11 +12,16 @@ import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * One run: clients work while faults are injected, the faults stop, every kind of request must
@@ -21,11 +31,20 @@ final class HistoryRun {
   /**
    * The size of a run.
    *
-   * @param duration the minimum time with faults; a run also includes every kind of fault once
+   * @param duration the minimum time with faults; a run also includes each of {@code faultKinds}
+   *     once
    * @param thinkTime the mean pause between two steps of a client
    * @param seed fixes the choices of each client and injector, but not their interleaving
+   * @param cutsFile the times of link cuts that someone else injects, read at the end of the run
    */
-  record Settings(Duration duration, int clientCount, Duration thinkTime, long seed) {}
+  record Settings(
+      Duration duration,
+      int projectCount,
+      int clientCount,
+      Duration thinkTime,
+      Set<Fault.Kind> faultKinds,
+      long seed,
+      Optional<Path> cutsFile) {}
 
   private final Workspace workspace;
   private final Recorder recorder;
@@ -54,10 +73,17 @@ final class HistoryRun {
   /** Runs against {@code cluster}. Faults are injected only if it is a {@link TestCluster}. */
   static Report execute(ClusterClient cluster, Settings settings, Path outputDirectory)
       throws IOException {
-    Workspace workspace = Workspace.create(cluster, outputDirectory);
-    try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"))) {
+    Workspace workspace = Workspace.create(cluster, settings.projectCount(), outputDirectory);
+    try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"));
+        WebhookListener webhooks = new WebhookListener(recorder)) {
+      if (cluster instanceof TestCluster) {
+        webhooks.createHooks(workspace);
+      }
       HistoryRun run = new HistoryRun(workspace, recorder, settings, outputDirectory);
       run.recordHistory();
+      if (settings.cutsFile().isPresent()) {
+        run.recordCuts(settings.cutsFile().get());
+      }
       return run.checkHistory();
     }
   }
@@ -66,12 +92,12 @@ final class HistoryRun {
     try (RepeatingTasks clients = new RepeatingTasks(recorder)) {
       startClients(clients);
       try (RepeatingTasks injectors = new RepeatingTasks(recorder)) {
-        int expectedKindCount = 0;
+        Set<Fault.Kind> expectedKinds = Set.of();
         if (workspace.cluster() instanceof TestCluster cluster) {
           startInjectors(injectors, cluster);
-          expectedKindCount = Fault.Kind.values().length;
+          expectedKinds = settings.faultKinds();
         }
-        while (!clients.isStopped() && !injectors.isStopped() && !isComplete(expectedKindCount)) {
+        while (!clients.isStopped() && !injectors.isStopped() && !isComplete(expectedKinds)) {
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }
       }
@@ -97,20 +123,43 @@ final class HistoryRun {
   }
 
   private void startInjectors(RepeatingTasks tasks, TestCluster cluster) {
-    FaultSchedule siteFaults = new FaultSchedule(FaultInjector.SITE_FAULTS, random.split());
-    for (TestSite site : cluster.sites()) {
-      tasks.startTask(
-          new FaultInjector(cluster, site, siteFaults, recorder, random.split())::injectFault);
-    }
-    FaultSchedule linkFaults = new FaultSchedule(FaultInjector.LINK_FAULTS, random.split());
-    tasks.startTask(
-        new FaultInjector(cluster, cluster.primary(), linkFaults, recorder, random.split())
-            ::injectFault);
+    startInjectors(tasks, cluster, FaultInjector.SITE_FAULTS, cluster.sites());
+    startInjectors(tasks, cluster, FaultInjector.LINK_FAULTS, List.of(cluster.primary()));
   }
 
-  private boolean isComplete(int expectedKindCount) {
+  private void startInjectors(
+      RepeatingTasks tasks, TestCluster cluster, Set<Fault.Kind> kinds, List<TestSite> sites) {
+    Set<Fault.Kind> selectedKinds = Sets.intersection(kinds, settings.faultKinds());
+    if (selectedKinds.isEmpty()) {
+      return;
+    }
+    FaultSchedule schedule = new FaultSchedule(selectedKinds, random.split());
+    for (TestSite site : sites) {
+      tasks.startTask(
+          new FaultInjector(cluster, workspace, site, schedule, recorder, random.split())
+              ::injectFault);
+    }
+  }
+
+  private void recordCuts(Path file) throws IOException {
+    for (String line : Files.readAllLines(file)) {
+      List<Long> times =
+          Splitter.on(CharMatcher.whitespace())
+              .omitEmptyStrings()
+              .splitToStream(line)
+              .map(Instant::parse)
+              .map(recorder::toElapsedNanos)
+              .toList();
+      if (!times.isEmpty()) {
+        checkArgument(times.size() == 2, "Expected a start and an end time in %s: %s", file, line);
+        recorder.addFault(new Fault(Fault.Kind.CUT_LINK, "link", times.get(0), times.get(1)));
+      }
+    }
+  }
+
+  private boolean isComplete(Set<Fault.Kind> expectedKinds) {
     return recorder.getElapsedNanos() >= settings.duration().toNanos()
-        && recorder.getFaults().stream().map(Fault::kind).distinct().count() >= expectedKindCount;
+        && recorder.getFaults().stream().map(Fault::kind).toList().containsAll(expectedKinds);
   }
 
   private boolean hasServedEveryActionSince(long startNanos) {
@@ -129,7 +178,7 @@ final class HistoryRun {
     ClusterClient cluster = workspace.cluster();
     List<ProjectState> finalStates = List.of();
     try {
-      cluster.nodes().forEach(cluster::awaitReady);
+      workspace.membership().listAllMembers().forEach(cluster::awaitReady);
       cluster.awaitConvergence();
     } catch (AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));
@@ -139,13 +188,29 @@ final class HistoryRun {
     } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "No final state could be read", e));
     }
-    History history =
-        new History(
-            cluster.primary().name(), recorder.getOperations(), recorder.getFaults(), finalStates);
+    History history = awaitDeliveries(finalStates);
     List<Violation> violations = new ArrayList<>(recorder.getViolations());
     if (!finalStates.isEmpty()) {
       violations.addAll(HistoryChecker.findViolations(history));
     }
     return new Report(history, violations);
+  }
+
+  /**
+   * Returns the history once the hooks have caught up with {@code finalStates}, or at a timeout.
+   */
+  private History awaitDeliveries(List<ProjectState> finalStates) {
+    Supplier<History> readHistory =
+        () ->
+            new History(
+                workspace.cluster().primary().name(),
+                recorder.getOperations(),
+                recorder.getFaults(),
+                recorder.getDeliveries(),
+                finalStates);
+    Polling.waitUntil(
+        ClusterClient.TIMEOUT,
+        () -> new WebhookCheck(readHistory.get()).findViolations().isEmpty());
+    return readHistory.get();
   }
 }

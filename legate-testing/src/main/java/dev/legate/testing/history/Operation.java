@@ -9,6 +9,7 @@ package dev.legate.testing.history;
 record Operation<A extends Action>(
     String site,
     String endpoint,
+    Client client,
     String project,
     long startNanos,
     long endNanos,
@@ -21,7 +22,7 @@ record Operation<A extends Action>(
   }
 
   boolean wasRefused() {
-    return outcome == Outcome.REFUSED;
+    return outcome == Outcome.REFUSED || outcome == Outcome.UNAVAILABLE;
   }
 
   boolean endedBefore(Operation<?> other) {

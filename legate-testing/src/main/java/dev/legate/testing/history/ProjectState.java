@@ -12,11 +12,19 @@ import java.util.Map;
 record ProjectState(
     String node,
     String project,
+    long id,
     Map<String, String> refs,
     Map<String, List<RefChange>> histories,
     List<Review> reviews) {
 
-  record Review(int number, String title, boolean merged, List<Comment> comments) {}
+  /** A review, of whose {@code revisions} the protected branch reaches {@code mergedRevisions}. */
+  record Review(
+      int number,
+      String title,
+      boolean merged,
+      List<String> revisions,
+      List<String> mergedRevisions,
+      List<Comment> comments) {}
 
   record Comment(long id, String body) {}
 

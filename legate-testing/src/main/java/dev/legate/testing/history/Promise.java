@@ -16,6 +16,8 @@ enum Promise {
   P6,
   /** Every advertised ref can be fetched completely. */
   P7,
+  /** Webhook events arrive at least once and in order, and a repeat has the same delivery ID. */
+  WEBHOOKS,
   /** No node exits on its own, and the cluster recovers from every fault without an operator. */
   RECOVERY
 }

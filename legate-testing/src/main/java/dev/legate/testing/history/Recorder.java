@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,11 @@ import java.util.List;
 final class Recorder implements Closeable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final Instant originTime = Instant.now();
   private final long originNanos = System.nanoTime();
   private final List<Operation<?>> operations = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
   private final Writer writer;
 
@@ -30,6 +33,10 @@ final class Recorder implements Closeable {
     return System.nanoTime() - originNanos;
   }
 
+  long toElapsedNanos(Instant time) {
+    return Duration.between(originTime, time).toNanos();
+  }
+
   synchronized void addOperation(Operation<?> operation) {
     operations.add(operation);
     writeLine(operation);
@@ -38,6 +45,11 @@ final class Recorder implements Closeable {
   synchronized void addFault(Fault fault) {
     faults.add(fault);
     writeLine(fault);
+  }
+
+  synchronized void addDelivery(Delivery delivery) {
+    deliveries.add(delivery);
+    writeLine(delivery);
   }
 
   /** Records a violation that is evident without analysis of the history. */
@@ -52,6 +64,10 @@ final class Recorder implements Closeable {
 
   synchronized List<Fault> getFaults() {
     return List.copyOf(faults);
+  }
+
+  synchronized List<Delivery> getDeliveries() {
+    return List.copyOf(deliveries);
   }
 
   synchronized List<Violation> getViolations() {

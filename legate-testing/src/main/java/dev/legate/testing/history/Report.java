@@ -27,7 +27,13 @@ record Report(History history, List<Violation> violations) {
         .forEach((name, operations) -> addRow(table, name, operations));
     table.print(out);
     out.printf(
-        "%nFaults: %s%n",
+        "%nAcknowledged: %s%n",
+        history.operations().stream()
+            .filter(Operation::wasAcknowledged)
+            .collect(groupingBy(Operation::client, TreeMap::new, counting())));
+    out.printf("Webhook deliveries: %d%n", history.deliveries().size());
+    out.printf(
+        "Faults: %s%n",
         history.faults().stream().collect(groupingBy(Fault::kind, TreeMap::new, counting())));
     violations.stream()
         .collect(groupingBy(Violation::summary, TreeMap::new, toList()))
@@ -50,7 +56,7 @@ record Report(History history, List<Violation> violations) {
     table.addRow(
         name,
         countOutcome(operations, Outcome.ACKNOWLEDGED),
-        countOutcome(operations, Outcome.REFUSED),
+        operations.stream().filter(Operation::wasRefused).count(),
         countOutcome(operations, Outcome.UNKNOWN),
         countOutcome(operations, Outcome.TIMED_OUT),
         Duration.ofNanos(maxNanos).toMillis());

@@ -1,53 +1,111 @@
 package dev.legate.testing.history;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.OpenReview;
+import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
-/** Reviews, comments, votes and merges take effect once, under unique IDs, and are read back. */
+/** Reviews, revisions, comments, votes and merges take effect once, and are read back. */
 final class ReviewCheck extends Check {
+  private final Map<ProjectKey<Integer>, ProjectState.Review> finalReviews = new LinkedHashMap<>();
+
   ReviewCheck(History history) {
     super(history);
   }
 
   @Override
   void run() {
-    Ledger reviews = new Ledger("review");
-    Ledger comments = new Ledger("comment");
-    Ledger merges = new Ledger("merge");
     for (ProjectState state : history.listReferenceStates()) {
       for (ProjectState.Review review : state.reviews()) {
         ProjectKey<Integer> number = new ProjectKey<>(state.project(), review.number());
-        reviews.addEffect(review.title(), number);
-        review.comments().forEach(comment -> comments.addEffect(comment.body(), comment.id()));
-        if (review.merged()) {
-          merges.addEffect(number, number);
+        if (finalReviews.put(number, review) != null) {
+          report(Promise.P3, "Two reviews have the same number", number);
         }
       }
-      checkProtectedBranch(state);
     }
+    checkReviewsAndRevisions();
+    checkComments();
+    checkMerges();
+    history.listReferenceStates().stream()
+        .filter(state -> !ProjectClient.isCreatedByClient(state.project()))
+        .forEach(this::checkProtectedBranch);
+    checkReviewReads();
+    checkCommentReads();
+  }
+
+  private void checkReviewsAndRevisions() {
+    Ledger reviews = new Ledger(this, "review");
+    Ledger revisions = new Ledger(this, "revision");
     for (Operation<OpenReview> open : history.selectAll(OpenReview.class)) {
       reviews.addAttempt(open.action().title(), open.qualify(open.action().number()), open);
     }
+    Set<String> pushedIds = new HashSet<>();
+    for (Operation<PushRevision> push : history.selectAll(PushRevision.class)) {
+      ProjectState.Review review = finalReviews.get(push.qualify(push.action().number()));
+      // After a merge, the source branch is an ordinary branch.
+      if (!(push.action().toSourceBranch() && review != null && review.merged())) {
+        revisions.addAttempt(push.action().commitId(), push);
+        pushedIds.add(push.action().commitId());
+      }
+    }
+    finalReviews.forEach((number, review) -> {
+      // A revision opens a duplicate review if a cut has separated it from the review's lease.
+      boolean isDuplicate = review.revisions().stream().limit(1).anyMatch(pushedIds::contains);
+      if (!isDuplicate) {
+        reviews.addEffect(review.title(), number);
+      }
+      review.revisions().stream()
+          .skip(isDuplicate ? 0 : 1)
+          .forEach(id -> revisions.addEffect(id, number));
+    });
+    reviews.checkEntries();
+    revisions.checkEntries();
+  }
+
+  private void checkComments() {
+    Ledger comments = new Ledger(this, "comment");
     for (Operation<Comment> comment : history.selectAll(Comment.class)) {
-      comments.addAttempt(comment.action().body(), comment.action().id(), comment);
+      if (comment.client() == Client.WEB_FORM) {
+        comments.addAttempt(comment.action().body(), comment);
+      } else {
+        comments.addAttempt(comment.action().body(), comment.action().id(), comment);
+      }
     }
+    for (ProjectState.Review review : finalReviews.values()) {
+      review.comments().forEach(comment -> comments.addEffect(comment.body(), comment.id()));
+    }
+    comments.checkEntries();
+  }
+
+  private void checkMerges() {
+    Ledger merges = new Ledger(this, "merge");
     for (Operation<Merge> merge : history.selectAll(Merge.class)) {
-      ProjectKey<Integer> number = merge.qualify(merge.action().number());
-      merges.addAttempt(number, number, merge);
+      merges.addAttempt(merge.qualify(merge.action().number()), merge);
     }
-    List.of(reviews, comments, merges).forEach(Ledger::checkEntries);
-    checkReviewReads();
-    checkCommentReads();
+    finalReviews.forEach((number, review) -> {
+      if (review.merged()) {
+        merges.addEffect(number, number);
+      }
+      // Clients approve only first revisions.
+      if (review.merged() && review.revisions().size() != 1) {
+        report(Promise.P2, "A review took both a merge and a new revision", number, review);
+      } else if (!review
+          .mergedRevisions()
+          .equals(review.merged() ? review.revisions() : List.of())) {
+        report(Promise.P1, "A review's state disagrees with the protected branch", number, review);
+      }
+    });
+    merges.checkEntries();
   }
 
   private void checkProtectedBranch(ProjectState state) {
@@ -62,7 +120,9 @@ final class ReviewCheck extends Check {
           "%s: mergedCount=%d, updateCount=%d".formatted(state.project(), mergedCount, ids.size()));
     }
     for (Operation<Merge> merge : history.selectAcknowledged(Merge.class)) {
-      if (merge.project().equals(state.project()) && !ids.contains(merge.action().commitId())) {
+      if (merge.project().equals(state.project())
+          && merge.client() != Client.WEB_FORM
+          && !ids.contains(merge.action().commitId())) {
         report(Promise.P1, "A merge commit is not in the protected branch's history", merge);
       }
     }
@@ -103,55 +163,5 @@ final class ReviewCheck extends Check {
     return Multimaps.index(
         history.selectAcknowledged(type),
         operation -> operation.qualify(getNumber.apply(operation.action())));
-  }
-
-  /** Matches the attempts to create things, each known by unique content, with what exists. */
-  private final class Ledger {
-    private final ListMultimap<Object, Operation<?>> attempts = ArrayListMultimap.create();
-    private final SetMultimap<Object, Object> acknowledgedIds = HashMultimap.create();
-    private final ListMultimap<Object, Object> finalIds = ArrayListMultimap.create();
-    private final SetMultimap<Object, Object> contentsById = HashMultimap.create();
-    private final String noun;
-
-    Ledger(String noun) {
-      this.noun = noun;
-    }
-
-    void addAttempt(Object content, Object id, Operation<?> operation) {
-      attempts.put(content, operation);
-      if (operation.wasAcknowledged()) {
-        acknowledgedIds.put(content, id);
-        contentsById.put(id, content);
-      }
-    }
-
-    void addEffect(Object content, Object id) {
-      finalIds.put(content, id);
-      contentsById.put(id, content);
-    }
-
-    void checkEntries() {
-      acknowledgedIds.forEach((content, id) -> {
-        if (!finalIds.containsEntry(content, id)) {
-          report(Promise.P1, "An acknowledged " + noun + " was lost", attempts.get(content));
-        }
-      });
-      finalIds.keySet().forEach(this::checkOrigin);
-      for (Object id : contentsById.keySet()) {
-        if (contentsById.get(id).size() > 1) {
-          report(Promise.P3, "A " + noun + " ID was issued twice", id, contentsById.get(id));
-        }
-      }
-    }
-
-    private void checkOrigin(Object content) {
-      List<Operation<?>> operations = attempts.get(content);
-      if (finalIds.get(content).size() > 1) {
-        report(Promise.P1, "A " + noun + " was applied more than once", operations);
-      }
-      if (operations.stream().allMatch(Operation::wasRefused)) {
-        report(Promise.P6, "A refused " + noun + " took effect", content, operations);
-      }
-    }
   }
 }

@@ -5,12 +5,20 @@ import dev.legate.testing.cluster.TestProject;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** The recently opened reviews, which the clients of all sites read, comment on and merge. */
 final class ReviewPool {
   private static final int CAPACITY = 32;
 
-  record Entry(TestProject project, int number, String ownerSite) {}
+  /** A review that a push of {@code headId} to {@code ref} opened at {@code ownerSite}. */
+  record Entry(
+      TestProject project,
+      int number,
+      String ownerSite,
+      String title,
+      String ref,
+      ObjectId headId) {}
 
   private final Queue<Entry> opened = EvictingQueue.create(CAPACITY);
   private final Queue<Entry> approved = EvictingQueue.create(CAPACITY);

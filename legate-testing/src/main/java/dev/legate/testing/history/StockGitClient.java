@@ -35,16 +35,16 @@ final class StockGitClient {
     OpenSsh ssh = requireNonNull(context.workspace().sshClientsBySite().get(context.site().name()));
     StockGit git =
         ssh.configure(StockGit.inDirectory(directory)).withTimeout(ClientSession.TIMEOUT);
-    Operation<ReadRef> clone = cloneBranch(git, context.openSession(project), ref);
+    Operation<ReadRef> clone = cloneBranch(git, openSession(project), ref);
     if (clone.wasAcknowledged()) {
       if (context.drawPercent(50)) {
         // With the default of eight retries, a node that is down would exceed the timeout.
         git.run("config", "lfs.transfer.maxRetries", "1");
-        fetchLfsObjects(git, context.openSession(project), clone.action());
+        fetchLfsObjects(git, openSession(project), clone.action());
         commitLfsFile(git);
       }
       String newId = git.commitFile("README", context.drawUniqueName(), "Replace the README");
-      pushChange(git, context.openSession(project), new RefChange(ref, clone.action().id(), newId));
+      pushChange(git, openSession(project), new RefChange(ref, clone.action().id(), newId));
       branches.readRef(project, ref);
     }
     LocalFiles.deleteRecursively(directory);
@@ -62,14 +62,14 @@ final class StockGitClient {
                   "--single-branch",
                   "--branch",
                   branch,
-                  drawUrl(session),
+                  getUrl(session),
                   "."));
           return new ReadRef(ref, git.resolveRevision("HEAD"));
         });
   }
 
   private void fetchLfsObjects(StockGit git, ClientSession session, ReadRef branch) {
-    git.run("remote", "set-url", "origin", drawUrl(session));
+    git.run("remote", "set-url", "origin", getUrl(session));
     Fetch complete = new Fetch(branch.ref(), branch.id(), "");
     session.execute(
         complete,
@@ -91,7 +91,7 @@ final class StockGitClient {
   }
 
   private void pushChange(StockGit git, ClientSession session, RefChange change) {
-    git.run("remote", "set-url", "origin", drawUrl(session));
+    git.run("remote", "set-url", "origin", getUrl(session));
     Push push = new Push(List.of(change), /* discardsCommits= */ false);
     // The lease fixes the old ID, which Git would otherwise take from a later advertisement.
     String lease = "--force-with-lease=%s:%s".formatted(change.ref(), change.oldId());
@@ -103,10 +103,17 @@ final class StockGitClient {
         });
   }
 
-  private String drawUrl(ClientSession session) {
-    if (session.endpoint() instanceof TestNode node
-        && node.sshPort() > 0
-        && context.drawPercent(70)) {
+  private ClientSession openSession(TestProject project) {
+    ClientSession session = context.openSession(project);
+    boolean usesSsh =
+        session.endpoint() instanceof TestNode node
+            && node.sshPort() > 0
+            && context.drawPercent(70);
+    return session.withClient(usesSsh ? Client.STOCK_GIT_SSH : Client.STOCK_GIT_HTTP);
+  }
+
+  private String getUrl(ClientSession session) {
+    if (session.client() == Client.STOCK_GIT_SSH && session.endpoint() instanceof TestNode node) {
       return node.sshRemoteUrl(session.project());
     }
     return session.endpoint().remoteUrl(context.workspace().author(), session.project());

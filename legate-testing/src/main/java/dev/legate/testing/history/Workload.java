@@ -1,6 +1,5 @@
 package dev.legate.testing.history;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ final class Workload {
     this.meanThinkTime = meanThinkTime;
     BranchClient branches = new BranchClient(context);
     ReviewClient reviews = new ReviewClient(context, pool);
-    addStep(27, branches::pushOneRef);
+    addStep(26, branches::pushOneRef);
     addStep(5, branches::pushAtomically);
     addStep(10, new StockGitClient(context, branches, cloneDirectory)::cloneAndPush);
     addStep(15, branches::fetchRef);
@@ -27,12 +26,12 @@ final class Workload {
     addStep(12, reviews::openReview);
     addStep(14, reviews::addComment);
     addStep(5, reviews::mergeReview);
+    addStep(1, new ProjectClient(context, branches)::createAndPush);
   }
 
   void runStep() {
     context.drawElement(weightedSteps).run();
-    long thinkNanos = (long) (context.random().nextExponential() * meanThinkTime.toNanos());
-    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(thinkNanos));
+    context.sleepAround(meanThinkTime);
   }
 
   private void addStep(int weight, Runnable step) {

@@ -17,43 +17,70 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
-/** The users and projects of a run. Every project's protected branch starts at {@code root}. */
+/**
+ * The users and projects of a run. Every project's protected branch starts at {@code root}.
+ *
+ * @param requestLock held for reading during each request, so that the write lock pauses all
+ *     clients
+ */
 record Workspace(
     ClusterClient cluster,
     TestUser author,
     TestUser reviewer,
     List<TestProject> projects,
     SyntheticCommit root,
-    Map<String, OpenSsh> sshClientsBySite) {
+    Map<String, OpenSsh> sshClientsBySite,
+    Map<String, WebForms> webFormsBySite,
+    Membership membership,
+    ReadWriteLock requestLock) {
   static final String PROTECTED_REF = "refs/heads/main";
 
-  private static final int PROJECT_COUNT = 6;
-
-  static Workspace create(ClusterClient cluster, Path directory) throws IOException {
+  static Workspace create(ClusterClient cluster, int projectCount, Path directory)
+      throws IOException {
     TestUser author = cluster.createUser("author");
     TestUser reviewer = cluster.createUser("reviewer");
     Map<String, OpenSsh> sshClients = new HashMap<>();
+    Map<String, WebForms> webForms = new HashMap<>();
     for (TestSite site : cluster.sites()) {
       OpenSsh ssh =
           OpenSsh.create(Files.createTempDirectory(directory.toAbsolutePath(), "ssh"), "ed25519");
       ssh.register(cluster.primary(), author);
       sshClients.put(site.name(), ssh);
+      webForms.put(site.name(), WebForms.signIn(site, reviewer));
     }
     PackBuilder pack = new PackBuilder();
     SyntheticCommit root =
         SyntheticCommit.createRoot(pack, "README", "History check\n".getBytes(UTF_8), "Start");
     List<TestProject> projects = new ArrayList<>();
-    for (int index = 0; index < PROJECT_COUNT; index++) {
+    for (int index = 0; index < projectCount; index++) {
       TestProject project = cluster.createProject(author, reviewer);
       cluster
           .primary()
           .smartHttp(author, project)
           .push(RefCommand.create(PROTECTED_REF, root.id()), pack.build())
           .requireAcknowledged();
+      cluster
+          .primary()
+          .api(author)
+          .put(
+              project.apiPath("/branches/main/protection"),
+              Map.of(
+                  "required_pull_request_reviews", Map.of("required_approving_review_count", 1)));
       projects.add(project);
     }
     cluster.awaitConvergence();
-    return new Workspace(cluster, author, reviewer, projects, root, sshClients);
+    return new Workspace(
+        cluster,
+        author,
+        reviewer,
+        projects,
+        root,
+        sshClients,
+        webForms,
+        new Membership(cluster),
+        new ReentrantReadWriteLock());
   }
 }

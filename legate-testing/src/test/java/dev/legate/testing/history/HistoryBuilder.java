@@ -12,6 +12,7 @@ final class HistoryBuilder {
   static final String PROJECT = "acme/api";
 
   private final List<Operation<?>> operations = new ArrayList<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
   private final Map<String, List<RefChange>> histories = new HashMap<>();
   private final List<ProjectState.Review> reviews = new ArrayList<>();
@@ -28,7 +29,8 @@ final class HistoryBuilder {
 
   void add(String site, Action action, Outcome outcome) {
     operations.add(
-        new Operation<>(site, site, PROJECT, ++nowNanos, ++nowNanos, action, outcome, ""));
+        new Operation<>(
+            site, site, Client.BUILT_IN, PROJECT, ++nowNanos, ++nowNanos, action, outcome, ""));
   }
 
   /** Makes the next operation concurrent with the previous one. */
@@ -50,7 +52,18 @@ final class HistoryBuilder {
   }
 
   void addFinalReview(int number, String title, boolean merged, ProjectState.Comment... comments) {
-    reviews.add(new ProjectState.Review(number, title, merged, List.of(comments)));
+    List<String> revisions = List.of("first");
+    addFinalReview(
+        new ProjectState.Review(
+            number, title, merged, revisions, merged ? revisions : List.of(), List.of(comments)));
+  }
+
+  void addFinalReview(ProjectState.Review review) {
+    reviews.add(review);
+  }
+
+  void deliverEvent(String deliveryId, RefChange change) {
+    deliveries.add(new Delivery(REPLICA, PROJECT, deliveryId, change));
   }
 
   /** Makes the replica's final state miss everything that is applied afterwards. */
@@ -61,7 +74,7 @@ final class HistoryBuilder {
   History build() {
     List<ProjectState> states = new ArrayList<>(laggingStates);
     states.addFirst(createState(PRIMARY));
-    return new History(PRIMARY, operations, faults, states);
+    return new History(PRIMARY, operations, faults, deliveries, states);
   }
 
   private ProjectState createState(String node) {
@@ -72,6 +85,6 @@ final class HistoryBuilder {
       copies.put(ref, List.copyOf(changes));
     });
     refs.values().removeIf(RefChange.ABSENT::equals);
-    return new ProjectState(node, PROJECT, refs, copies, List.copyOf(reviews));
+    return new ProjectState(node, PROJECT, 1, refs, copies, List.copyOf(reviews));
   }
 }

@@ -6,11 +6,13 @@ import static dev.legate.testing.history.RefChange.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.CreateProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
@@ -256,6 +258,75 @@ class HistoryCheckerTest {
     history.acknowledge(REPLICA, new Fetch(REF, "a", "want a not valid"));
 
     assertViolations("P7: An advertised ref could not be fetched completely");
+  }
+
+  @Test
+  void detectsRefusedRepeatOfWriteThatTookEffect() {
+    openReview(
+        PRIMARY, 1, new ProjectState.Comment(7, "first"), new ProjectState.Comment(8, "second"));
+    history.add(REPLICA, new Comment(1, "first", 0), Outcome.UNKNOWN);
+    history.add(REPLICA, new Comment(1, "first", 0), Outcome.UNAVAILABLE);
+    history.add(REPLICA, new Comment(1, "second", 0), Outcome.UNKNOWN);
+    history.add(REPLICA, new Comment(1, "second", 0), Outcome.REFUSED);
+
+    assertViolations("P6: A comment took effect, but its repeat was refused");
+  }
+
+  @Test
+  void acceptsRepeatOfEarlierMergeDuringCut() {
+    history.add(REPLICA, new Merge(1, REPLICA, ""), Outcome.UNKNOWN);
+    mergeDuringCut(REPLICA, REPLICA);
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsLostRevision() {
+    openReview(REPLICA, 1);
+    history.acknowledge(REPLICA, new PushRevision(1, "second", /* toSourceBranch= */ true));
+
+    assertViolations("P1: An acknowledged revision was lost");
+  }
+
+  @Test
+  void detectsMergeThatIgnoredRevision() {
+    history.acknowledge(REPLICA, new OpenReview("title", 1));
+    history.acknowledge(REPLICA, new PushRevision(1, "second", /* toSourceBranch= */ false));
+    history.acknowledge(PRIMARY, new Merge(1, REPLICA, "merge"));
+    history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+    history.addFinalReview(
+        new ProjectState.Review(
+            1, "title", true, List.of("first", "second"), List.of("first"), List.of()));
+
+    assertViolations("P2: A review took both a merge and a new revision");
+  }
+
+  @Test
+  void detectsLostProject() {
+    history.acknowledge(REPLICA, new CreateProject(2));
+
+    assertViolations("P1: An acknowledged project was lost");
+  }
+
+  @Test
+  void acceptsRepeatedEventOnlyUnderItsDeliveryId() {
+    pushAndApply(REPLICA, CREATE_A);
+    pushAndApply(REPLICA, A_TO_B);
+    history.deliverEvent("1", CREATE_A);
+    history.deliverEvent("1", CREATE_A);
+    history.deliverEvent("2", A_TO_B);
+    history.deliverEvent("3", A_TO_B);
+
+    assertViolations("WEBHOOKS: An event had two delivery IDs");
+  }
+
+  @Test
+  void detectsSkippedEvent() {
+    pushAndApply(REPLICA, CREATE_A);
+    pushAndApply(REPLICA, A_TO_B);
+    history.deliverEvent("1", A_TO_B);
+
+    assertViolations("WEBHOOKS: Events differ from a ref's history");
   }
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {

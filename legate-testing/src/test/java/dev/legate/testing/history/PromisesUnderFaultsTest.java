@@ -6,23 +6,36 @@ import dev.legate.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PromisesUnderFaultsTest {
+  /** The runbook's procedures would double the duration, and have tests of their own. */
+  private static final Set<Fault.Kind> FAULT_KINDS =
+      EnumSet.complementOf(EnumSet.range(Fault.Kind.ADD_AND_REMOVE_NODE, Fault.Kind.RESTORE_SITE));
+
   @Test
-  void keepsEveryPromiseThroughEveryKindOfFault() throws IOException {
+  void keepsEveryPromiseThroughFaultsThatNeedNoOperator() throws IOException {
     try (TestCluster cluster = HistoryRun.configureCluster().start()) {
       Path directory = cluster.local().getDirectory().root();
       HistoryRun.Settings settings =
           new HistoryRun.Settings(
-              Duration.ZERO, /* clientCount= */ 12, Duration.ofMillis(500), /* seed= */ 1);
+              Duration.ZERO,
+              /* projectCount= */ 6,
+              /* clientCount= */ 12,
+              Duration.ofMillis(500),
+              FAULT_KINDS,
+              /* seed= */ 1,
+              Optional.empty());
 
       Report report = HistoryRun.execute(cluster, settings, directory);
 
       assertThat(report.violations())
           .withFailMessage("%s%nThe history and the logs are in %s", report.format(), directory)
           .isEmpty();
-      assertThat(report.history().faults()).map(Fault::kind).contains(Fault.Kind.values());
+      assertThat(report.history().faults()).map(Fault::kind).containsAll(FAULT_KINDS);
     }
   }
 }

@@ -1,0 +1,192 @@
+package dev.legate.testing.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.legate.cli.CommandException;
+import dev.legate.cli.local.LocalFiles;
+import dev.legate.cli.local.Polling;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestSite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Follows the runbook at one site. A command that fails aborts the run. */
+final class SiteOperator {
+  private static final YAMLMapper YAML = new YAMLMapper();
+
+  private final TestCluster cluster;
+  private final TestSite site;
+  private final Membership membership;
+  private final Recorder recorder;
+
+  SiteOperator(TestCluster cluster, TestSite site, Membership membership, Recorder recorder) {
+    this.cluster = cluster;
+    this.site = site;
+    this.membership = membership;
+    this.recorder = recorder;
+  }
+
+  TestSite getMembers() {
+    return membership.getMembers(site);
+  }
+
+  boolean hasSpareNode() {
+    return membership.findSpareNode(site).isPresent();
+  }
+
+  void addSpareNode() {
+    joinSpareNode("node", "add");
+  }
+
+  void removeNode(TestNode node) {
+    runCommand("node", "remove", node.name());
+    awaitRemoval(node);
+  }
+
+  void replaceWithSpareNode(TestNode lostNode) {
+    joinSpareNode("node", "replace", lostNode.name());
+    awaitRemoval(lostNode);
+  }
+
+  void createBackup() {
+    LocalFiles.deleteRecursively(getBackupFile());
+    runCommand("backup", "create", getBackupFile().toString());
+  }
+
+  /** Replaces the data of all nodes with the latest backup, and starts them. */
+  void restoreBackup() {
+
+    cluster.restoreSite(getMembers(), getBackupFile());
+    getMembers().nodes().forEach(cluster::startNode);
+  }
+
+  /** Waits until the site has no problem, and every shard is on the nodes that should hold it. */
+  void awaitRecovery() {
+    awaitCondition("recover", () -> listProblems().isEmpty());
+  }
+
+  private void joinSpareNode(String... command) {
+    TestNode node = membership.findSpareNode(site).orElseThrow();
+    membership.addMember(node);
+    writeMembersToConfigs();
+    cluster.startNode(node);
+    awaitCondition("start " + node.name(), () -> node.anonymousApi().isAvailable("/healthz"));
+    JsonNode address = readAddress(node);
+    List<String> arguments = new ArrayList<>(List.of(command));
+    arguments.add(node.name());
+    arguments.add("--host=" + address.path("host").asText());
+    arguments.add("--rpc-port=" + address.path("rpcPort").asText());
+    arguments.add("--raft-port=" + address.path("raftPort").asText());
+
+    runCommand(arguments.toArray(String[]::new));
+  }
+
+  private void awaitRemoval(TestNode node) {
+    awaitCondition(
+        "remove " + node.name(),
+        () -> {
+          try {
+            return !listNodes().findValuesAsText("name").contains(node.name());
+          } catch (CommandException e) {
+            return false;
+          }
+        });
+    membership.removeMember(node);
+    writeMembersToConfigs();
+    cluster.wipeNode(node);
+  }
+
+  private void awaitCondition(String goal, BooleanSupplier condition) {
+    if (!Polling.waitUntil(ClusterClient.TIMEOUT, condition)) {
+      throw new AssertionError(
+          "%s did not %s in %s: %s"
+              .formatted(site.name(), goal, ClusterClient.TIMEOUT, listProblems()));
+    }
+  }
+
+  /** Readiness alone is not enough: a node is ready while it proxies for a stuck replica. */
+  private List<String> listProblems() {
+    List<TestNode> nodes = getMembers().nodes();
+    nodes.forEach(this::restartIfExited);
+    try {
+      for (TestNode node : nodes) {
+        if (!node.isReady() || isRecoveringFromBackup(node)) {
+          return List.of(node.name() + " is not ready or is recovering from a backup");
+        }
+      }
+      return listNodes()
+          .valueStream()
+          .filter(node -> !node.path("problems").isEmpty() || !node.path("moving_shards").isEmpty())
+          .map(String::valueOf)
+          .toList();
+    } catch (CommandException e) {
+      return List.of(e.toString());
+    }
+  }
+
+  private void restartIfExited(TestNode node) {
+    if (!cluster.process(node).isRunning()) {
+      recorder.addViolation(
+          Violation.of(
+              Promise.RECOVERY, "A node exited on its own", cluster.process(node).getLogFile()));
+      cluster.startNode(node);
+    }
+  }
+
+  private boolean isRecoveringFromBackup(TestNode node) {
+    return node.api(cluster.admin()).get("/api/legate/v1/status").path("recovering").asBoolean();
+  }
+
+  private JsonNode listNodes() {
+    return site.api(cluster.admin()).get("/api/legate/v1/nodes");
+  }
+
+  /** A wiped node finds its site through {@code nodes}, and a restore takes its members from it. */
+  private void writeMembersToConfigs() {
+    List<TestNode> nodes = getMembers().nodes();
+    List<JsonNode> addresses = nodes.stream().map(this::readAddress).toList();
+    for (TestNode node : nodes) {
+      try {
+        YAML.writeValue(getConfigFile(node).toFile(), readConfig(node).putPOJO("nodes", addresses));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private JsonNode readAddress(TestNode node) {
+    return readConfig(node)
+        .path("nodes")
+        .valueStream()
+        .filter(address -> address.path("name").asText().equals(node.name()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private ObjectNode readConfig(TestNode node) {
+    try {
+      return YAML.readValue(getConfigFile(node).toFile(), ObjectNode.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void runCommand(String... arguments) {
+    site.runCli(cluster.admin(), arguments).requireSuccess();
+  }
+
+  private Path getConfigFile(TestNode node) {
+    return cluster.local().getDirectory().configFile(node.name());
+  }
+
+  private Path getBackupFile() {
+    return cluster.local().getDirectory().root().resolve(site.name() + ".zip");
+  }
+}
