@@ -65,6 +65,14 @@ public final class WorkingCopy implements Closeable {
     store(pack, "unpack-objects", "-q");
   }
 
+  public SourceCommit getTip() {
+    return tip;
+  }
+
+  public void resetTo(SourceCommit commit) {
+    tip = commit;
+  }
+
   public void push(Remote remote, String refName) {
     git.run("push", remote.chooseUrlWithCredentials(), tip.id().name() + ":" + refName);
   }
