@@ -152,13 +152,16 @@ final class ProjectStream implements AutoCloseable {
     }
   }
 
-  private Optional<Batch> readBatch(VersionVector after) {
+  /** Skips the records that the peer has sent here meanwhile, which count as acknowledged. */
+  private Optional<Batch> readBatch(VersionVector sent) {
     return site.readStale(
         key.projectId(),
         view ->
             view.log().state().getStreamFault().isEmpty()
                     && view.log().state().containsOutboxes(key.peer())
-                ? Batch.readNext(view.log(), after)
+                ? Batch.readNext(
+                    view.log(),
+                    VersionVectors.merge(sent, view.log().getOutbox(key.peer()).getAcknowledged()))
                 : Optional.empty());
   }
 

@@ -112,7 +112,7 @@ public final class StreamReceiver {
     } finally {
       waiting.remove(key, entry);
     }
-    return waiting.takeGroup(key, entry);
+    return waiting.takeGroup(key, entry, site.readStale(key.projectId(), Retirement::getReceived));
   }
 
   private void awaitPredecessors(long projectId, VersionVector after) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.Delivery;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,9 +49,9 @@ final class WaitingDeliveries {
   }
 
   /** Returns the records of {@code first} and of the waiting deliveries that continue it. */
-  List<IncomingRecord> takeGroup(StreamKey key, Entry first) {
+  List<IncomingRecord> takeGroup(StreamKey key, Entry first, VersionVector received) {
     List<IncomingRecord> group = new ArrayList<>();
-    VersionVector end = first.after;
+    VersionVector end = received;
     int remainingBytes = MAX_GROUP_BYTES;
     for (Entry entry = first; entry != null; entry = takeSuccessor(key, end, remainingBytes)) {
       remainingBytes -= entry.byteCount;
@@ -66,7 +67,9 @@ final class WaitingDeliveries {
       StreamKey key, VersionVector end, int maxBytes) {
     List<Entry> waiting = entries.get(key);
     int index =
-        Iterables.indexOf(waiting, entry -> entry.after.equals(end) && entry.byteCount <= maxBytes);
+        Iterables.indexOf(
+            waiting,
+            entry -> VersionVectors.covers(end, entry.after) && entry.byteCount <= maxBytes);
     return index < 0 ? null : waiting.remove(index);
   }
 }

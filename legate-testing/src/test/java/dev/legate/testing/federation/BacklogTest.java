@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,27 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final int PACK_BYTES = 32 << 20;
   private static final String SENT_BYTES = "legate_stream_sent_bytes_total";
+
+  @Test
+  void drainingSiteDoesNotSendThePeersRecordsBack() {
+    TestCluster cluster = TestCluster.shared();
+    TestUser user = cluster.createUser("asha");
+    TestProject project = cluster.createProject(user);
+    cluster.cutLinkAndAwaitDetection();
+    new TrackedBranch(user, project, "bangalore/data")
+        .tryPush(cluster.replica(), 12 << 20)
+        .requireAcknowledged();
+    new TrackedBranch(user, project, "frankfurt/data")
+        .tryPush(cluster.primary(), 3 << 20)
+        .requireAcknowledged();
+    double sentBefore = cluster.sumMetric(cluster.replica(), SENT_BYTES);
+
+    cluster.setBandwidth(40_000_000);
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    assertThat(cluster.sumMetric(cluster.replica(), SENT_BYTES) - sentBefore).isLessThan(15 << 20);
+  }
 
   @Test
   void fullOutboxRefusesPushesAndItsTransferResumesAfterASecondCut() {
