@@ -93,11 +93,20 @@ public record ShallowUpdate(List<RevCommit> shallow, List<RevCommit> unshallow) 
     if (commits.isEmpty()) {
       throw new RefusedException(Code.INVALID, "no commits selected for shallow requests");
     }
-    List<RevCommit> boundary =
-        commits.stream()
-            .filter(commit -> !commits.containsAll(Arrays.asList(commit.getParents())))
-            .toList();
-    boundary.forEach(commits::remove);
-    return new Cut(commits, boundary);
+    // A merge on the boundary hides all of its parents. Naming a hidden commit as shallow would
+    // make a later fetch unshallow a commit that the client lacks, which is fatal to Git.
+    Cut cut = new Cut(new HashSet<>(), new ArrayList<>());
+    List<RevCommit> level = wants.stream().filter(commits::contains).toList();
+    Set<RevCommit> visited = new HashSet<>(level);
+    while (!level.isEmpty()) {
+      for (RevCommit commit : level) {
+        (commits.containsAll(Arrays.asList(commit.getParents())) ? cut.interior() : cut.boundary())
+            .add(commit);
+      }
+      level =
+          listUnvisitedParents(
+              walk, level.stream().filter(cut.interior()::contains).toList(), visited);
+    }
+    return cut;
   }
 }

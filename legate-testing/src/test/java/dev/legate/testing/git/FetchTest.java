@@ -93,6 +93,20 @@ class FetchTest {
     clone.run("fsck", "--strict");
   }
 
+  @Test
+  void deepensAMergeWhoseParentIsWithinTheDateLimit() {
+    pushCommits(2);
+    author.run("reset", "--hard", "HEAD^");
+    author.run("merge", "--no-ff", "--no-edit", "origin/main");
+    author.run("push", "origin", "main");
+    StockGit clone = cloneProject(2, "--shallow-since=2001-06-01");
+    assertThat(countCommits(clone)).isEqualTo(1);
+
+    clone.run("fetch", "--deepen=1");
+
+    assertThat(countCommits(clone)).isEqualTo(3);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void limitsHistoryByDateOrByRef(int version) {
