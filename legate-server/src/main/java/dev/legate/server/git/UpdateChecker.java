@@ -1,23 +1,88 @@
 package dev.legate.server.git;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.git.PushRequest.RefCommand;
+import dev.legate.server.review.ReviewUploads;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
-/** Makes the checks on a pushed ref that need Git objects, which the state machine cannot read. */
+/** Checks pushed refs against what the state machine cannot see: objects and the connection. */
 final class UpdateChecker {
-  private UpdateChecker() {}
+  /** Bounds the time from a push's commit to the arrival of the client's automatic repeat. */
+  private static final Duration REPEAT_WINDOW = Duration.ofMinutes(5);
+
+  private final IncomingPush push;
+  private final ProjectView view;
+  private final ReviewUploads uploads;
+
+  UpdateChecker(IncomingPush push, ProjectView view, ReviewUploads uploads) {
+    this.push = push;
+    this.view = view;
+    this.uploads = uploads;
+  }
+
+  /** Returns the updates that pass, and rejects the others in the push's report. */
+  List<RefUpdate> checkAll(ObjectReader reader) throws IOException {
+    List<RefUpdate> updates = new ArrayList<>();
+    try (RevWalk walk = new RevWalk(reader)) {
+      walk.setRetainBody(false);
+      for (RefCommand command : push.request().commands()) {
+        try {
+          RefUpdate.Builder update = checkObjects(walk, command);
+          if (push.origin().mayBeRepeat()) {
+            requireNotApplied(update);
+          }
+          if (!command.isDeletion()) {
+            uploads
+                .prepareUpload(
+                    push.access(),
+                    view,
+                    reader,
+                    command.name(),
+                    command.newId(),
+                    push.request().options())
+                .ifPresent(update::setReviewUpload);
+          }
+          updates.add(update.build());
+        } catch (RefusedException e) {
+          push.report().reject(command.name(), e.getRefusal().getMessage());
+        }
+      }
+    }
+    return updates;
+  }
+
+  /** The old ID alone would admit a repeat if somebody has reverted the first attempt. */
+  private void requireNotApplied(RefUpdate.Builder update) {
+    long sinceMillis = Instant.now().minus(REPEAT_WINDOW).toEpochMilli();
+    for (RefHistoryEntry entry : view.refs().listHistorySince(update.getName(), sinceMillis)) {
+      if (entry.getUser().equals(push.access().principal().login())
+          && entry.getOldId().equals(update.getOldId())
+          && entry.getNewId().equals(update.getNewId())) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "you made the same update at " + Instant.ofEpochMilli(entry.getTimeMillis()));
+      }
+    }
+  }
 
   /** Returns the update for {@code command}, or throws its refusal. */
-  static RefUpdate.Builder check(RevWalk walk, RefCommand command) throws IOException {
+  private static RefUpdate.Builder checkObjects(RevWalk walk, RefCommand command)
+      throws IOException {
     String name = command.name();
     if (!RefFormat.isValidName(name)) {
       throw new RefusedException(Code.INVALID, "not a valid ref name; see git-check-ref-format(1)");

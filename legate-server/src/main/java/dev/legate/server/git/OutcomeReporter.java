@@ -1,0 +1,78 @@
+package dev.legate.server.git;
+
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
+import dev.legate.federation.Federation;
+import dev.legate.server.review.ReviewUploads;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Enters the outcome of each submitted update in a push's report. */
+final class OutcomeReporter implements PushOperation.Listener {
+  /** Sends the push ahead of any backlog, and answers once the primary has it. */
+  private static final String URGENT_OPTION = "urgent";
+
+  private final IncomingPush push;
+  private final PushReport report;
+  private final ProjectView view;
+  private final Federation federation;
+  private final PushMessages messages;
+
+  OutcomeReporter(IncomingPush push, ProjectView view, Federation federation) {
+    this.push = push;
+    this.view = view;
+    this.federation = federation;
+    report = push.report();
+    messages = new PushMessages(federation);
+  }
+
+  @Override
+  public void onAccepted(List<RefUpdate> updates, CommandResult result) {
+    updates.forEach(update -> report.accept(update.getName()));
+    report.addParagraph(messages.describeAcceptance(result));
+    if (push.request().options().contains(URGENT_OPTION)
+        && !result.getSite().equals(federation.primary())) {
+      report.addParagraph(messages.describeUrgentDelivery(tryDeliverToPrimary(updates, result)));
+    }
+    if (result.getReviewsCount() > 0) {
+      report.addParagraph(
+          ReviewUploads.describeResults(
+              result.getReviewsList(), push.origin().baseUrl() + "/" + push.access().fullName()));
+    }
+  }
+
+  private boolean tryDeliverToPrimary(List<RefUpdate> updates, CommandResult result) {
+    String[] subjects =
+        Stream.concat(
+                updates.stream().map(RefUpdate::getName),
+                result.getReviewsList().stream().map(review -> Scopes.ofReview(review.getNumber())))
+            .toArray(String[]::new);
+    try {
+      federation.synchronize(federation.primary(), push.access().projectId(), subjects);
+      return true;
+    } catch (RefusedException | OutcomeUnknownException e) {
+      // The push is already accepted, and its stream will deliver it.
+      return false;
+    }
+  }
+
+  @Override
+  public void onRefused(RefUpdate update, Refusal refusal) {
+    report.reject(update.getName(), refusal.getMessage());
+    report.addParagraph(messages.suggestAlternative(view, update, refusal));
+  }
+
+  @Override
+  public void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception) {
+    updates.forEach(update -> report.reject(update.getName(), PushReport.OUTCOME_UNKNOWN));
+    report.addParagraph(
+        List.of(
+            "The push may or may not take effect: " + exception.getMessage(),
+            "It is safe to run the same command again."));
+  }
+}
