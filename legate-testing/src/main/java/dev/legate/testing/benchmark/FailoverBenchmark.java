@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,12 +23,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Measures how long pushes on two nodes stall while the third is killed, paused or stopped, and how
+ * Measures how long pushes on two nodes stall while the third is killed, paused, stopped or wiped, and how
  * long that node takes to be ready again. Any failed push ends the run.
  */
-@Command(name = "failover", description = "Pushes while a node is killed, paused or stopped.")
+@Command(name = "failover", description = "Pushes while a node is killed, paused, stopped or wiped.")
 final class FailoverBenchmark implements Callable<Integer> {
   private static final int PROJECT_COUNT = 6;
+
+  private static final int LARGE_PUSH_MEGABYTES = 16;
+
+  enum Fault { KILL, PAUSE, STOP, WIPE }
+
+  @Option(names = "--faults", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private List<Fault> faults = List.of(Fault.values());
+
+  @Option(names = "--megabytes", description = "Data that a wiped node has to copy.")
+  private int megabytes;
 
   @Option(names = "--rounds", description = "Rounds for each kind of fault.")
   private int roundCount = 6;
@@ -46,20 +57,16 @@ final class FailoverBenchmark implements Callable<Integer> {
       TestUser user = cluster.createUser("asha");
       List<TestProject> projects =
           Stream.generate(() -> cluster.createProject(user)).limit(PROJECT_COUNT).toList();
-      Map<String, Consumer<ManagedProcess>> faults =
-          ImmutableMap.of(
-              "kill",
-              ManagedProcess::kill,
-              "pause",
-              ManagedProcess::pause,
-              "stop",
-              ManagedProcess::stop);
+      for (int index = 0; index < megabytes / LARGE_PUSH_MEGABYTES; index++) {
+        new TrackedBranch(user, projects.get(index % PROJECT_COUNT), "bangalore/large-" + index)
+            .tryPush(cluster.replica(), LARGE_PUSH_MEGABYTES << 20).requireAcknowledged();
+      }
+      cluster.awaitConvergence();
       System.out.println(
-          "fault  pushes/s  slowest push (ms): before  during  rejoining  ready after (ms)");
-      for (Map.Entry<String, Consumer<ManagedProcess>> fault : faults.entrySet()) {
+          "fault  pushes/s  slowest push (ms): before  during  rejoining  leading  ready after (ms)");
+      for (Fault fault : faults) {
         for (int round = 0; round < roundCount; round++) {
-          System.out.printf("%-5s", fault.getKey());
-          runRound(cluster, cluster.replica().node(round % 3), fault.getValue(), user, projects);
+          runRound(cluster, cluster.replica().node(round % 3), fault, user, projects);
         }
       }
     }
@@ -69,7 +76,7 @@ final class FailoverBenchmark implements Callable<Integer> {
   private static void runRound(
       TestCluster cluster,
       TestNode victim,
-      Consumer<ManagedProcess> fault,
+      Fault fault,
       TestUser user,
       List<TestProject> projects)
       throws IOException {
@@ -77,14 +84,17 @@ final class FailoverBenchmark implements Callable<Integer> {
         cluster.replica().nodes().stream().filter(node -> !node.equals(victim)).toList();
     Stopwatch round = Stopwatch.createStarted();
     try (ContinuousPushes pushes = new ContinuousPushes(survivors, user, projects)) {
-      do {
-        continueFor(pushes, Duration.ofSeconds(1));
-      } while (!leadsProjectShard(cluster, victim));
+      continueUntilLeading(pushes, cluster, victim);
       pushes.takeSlowestDuration();
       continueFor(pushes, Duration.ofSeconds(1));
       Duration before = pushes.takeSlowestDuration();
 
-      fault.accept(cluster.process(victim));
+      switch (fault) {
+case KILL -> cluster.process(victim).kill();
+case PAUSE -> cluster.process(victim).pause();
+case STOP -> cluster.process(victim).stop();
+case WIPE -> cluster.wipeNode(victim);
+}
       continueFor(pushes, Duration.ofSeconds(4));
       Duration during = pushes.takeSlowestDuration();
 
@@ -96,15 +106,23 @@ final class FailoverBenchmark implements Callable<Integer> {
       cluster.awaitReady(victim);
       restart.stop();
       continueFor(pushes, Duration.ofSeconds(1));
-      System.out.printf(
-          "%10d %26d %7d %10d %17d%n",
+      Duration rejoining = pushes.takeSlowestDuration();
+continueUntilLeading(pushes, cluster, victim);
+System.out.printf("%-5s %9d %26d %7d %10d %8d %17d%n", fault,
           pushes.getPushCount() * 1000 / round.elapsed().toMillis(),
           before.toMillis(),
-          during.toMillis(),
+          during.toMillis(), rejoining.toMillis(),
           pushes.takeSlowestDuration().toMillis(),
           restart.elapsed().toMillis());
       pushes.stopAndVerify(cluster.replica().nodes());
     }
+  }
+
+  private static void continueUntilLeading(ContinuousPushes pushes, TestCluster cluster, TestNode node) {
+    while (!leadsProjectShard(cluster, node)) {
+      continueFor(pushes, Duration.ofSeconds(1));
+    }
+    continueFor(pushes, Duration.ofSeconds(1));
   }
 
   private static void continueFor(ContinuousPushes pushes, Duration duration) {
