@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.raft.PeerRequest.Operation;
@@ -31,6 +34,8 @@ import org.apache.ratis.server.protocol.RaftServerProtocol;
 
 /** Carries one member's Raft messages in both directions, subject to its {@link RecoveryGuard}. */
 final class RatisEndpoint implements ServerFactory, RaftServerRpc {
+  private static final Logger logger = LoggerFactory.getLogger(RatisEndpoint.class);
+
   private final ConsensusNode consensus;
   private final int groupId;
   private final RecoveryGuard guard;
@@ -139,11 +144,17 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
         callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request.toByteArray()));
   }
 
+  /** Must not block, because Ratis may hold its monitor. It only logs the reply. */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(
-        callPeer(request.getServerRequest(), Operation.START_ELECTION, request.toByteArray()));
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
+    consensus.executor().execute(() -> {
+      try {
+        callPeer(request.getServerRequest(), Operation.START_ELECTION, request.toByteArray());
+      } catch (IOException e) {
+        logger.info("Shard {}: the successor starts no election: {}", groupId, e.toString());
+      }
+    });
+    return StartLeaderElectionReplyProto.getDefaultInstance();
   }
 
   @Override
@@ -191,6 +202,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   @Override
   public void close() {}
 
+  @CanIgnoreReturnValue
   private byte[] callPeer(RaftRpcRequestProto header, Operation operation, byte[] content)
       throws IOException {
     return consensus
