@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletableFuture;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
@@ -13,8 +14,8 @@ import java.util.Optional;
 public interface ConsensusGroup extends AutoCloseable {
   MemberStatus getStatus() throws IOException;
 
-  /** Replicates and applies one entry, if this member is the leader. */
-  ProposalReply propose(byte[] content, Duration timeout);
+  /** Replicates and applies one entry, if this member is the leader. The result has no timeout, and completes on the applying thread. */
+  CompletableFuture<ProposalReply> propose(byte[] content);
 
   /**
    * Returns applied entries that follow {@code position}, or empty if the log does not hold that

@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.ProposalReply;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
@@ -66,7 +68,7 @@ public final class ConsensusNode implements AutoCloseable {
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, peers::findAddress);
-    server = new PeerServer(settings.site(), tls, this::handleRequest);
+    server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
   public void start() throws IOException {
@@ -197,7 +199,7 @@ public final class ConsensusNode implements AutoCloseable {
     }
   }
 
-  private byte[] handleRequest(String callerNode, PeerRequest request) throws IOException {
+  private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request) throws IOException {
     if (peers.isRemoved(callerNode)) {
       throw new IOException(
           "node %s was removed from site %s".formatted(callerNode, settings.site()));
@@ -210,17 +212,16 @@ public final class ConsensusNode implements AutoCloseable {
         findGroup(groupId)
             .ifPresent(
                 group -> group.endpoint().expediteCommit(callerNode, status.getCommitIndex()));
-        yield status.toByteArray();
+        yield completedFuture(status.toByteArray());
       }
       case PROPOSE ->
           getGroup(groupId)
-              .propose(request.content().toByteArray(), config.requestTimeout())
-              .toByteArray();
+              .propose(request.content().toByteArray()).thenApply(ProposalReply::toByteArray);
       case APPEND_ENTRIES -> getGroup(groupId).endpoint().receiveEntries(request.content());
-      case REQUEST_VOTE -> getGroup(groupId).endpoint().receiveVoteRequest(request.content());
-      case START_ELECTION -> getGroup(groupId).endpoint().receiveElectionRequest(request.content());
+      case REQUEST_VOTE -> completedFuture(getGroup(groupId).endpoint().receiveVoteRequest(request.content()));
+      case START_ELECTION -> completedFuture(getGroup(groupId).endpoint().receiveElectionRequest(request.content()));
       case REQUIRE_SNAPSHOT ->
-          getGroup(groupId).endpoint().receiveSnapshotNotice(request.content());
+          completedFuture(getGroup(groupId).endpoint().receiveSnapshotNotice(request.content()));
     };
   }
 

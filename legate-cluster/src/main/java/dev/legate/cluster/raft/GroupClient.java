@@ -146,7 +146,7 @@ public final class GroupClient {
     if (leader.equals(consensus.nodeName())) {
       return consensus
           .findGroup(groupId)
-          .map(group -> group.propose(content, timeout))
+          .map(group -> group.propose(content).completeOnTimeout(RatisGroup.UNKNOWN, timeout.toNanos(), NANOSECONDS).join())
           .orElse(RatisGroup.NOT_ACCEPTED);
     }
     try {

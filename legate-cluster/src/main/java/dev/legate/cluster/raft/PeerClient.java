@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -72,12 +73,12 @@ final class PeerClient implements AutoCloseable {
     }
     try {
       Deadline deadline = Deadline.after(timeout);
-      PeerConnection.Reply reply =
+      PeerReply reply =
           exchange(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean());
       if (!reply.succeeded()) {
-        throw new IOException(node + " answered: " + reply.content().toStringUtf8());
+        throw new IOException(node + " answered: " + new String(reply.content(), UTF_8));
       }
-      return reply.content().toByteArray();
+      return reply.content();
     } finally {
       pool.permits.release();
     }
@@ -90,12 +91,12 @@ final class PeerClient implements AutoCloseable {
     activeCalls.keySet().forEach(PeerConnection::close);
   }
 
-  private PeerConnection.Reply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue)
+  private PeerReply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue)
       throws IOException {
     PeerConnection connection = pool.acquireConnection(overdue);
     activeCalls.put(connection, overdue);
     try {
-      PeerConnection.Reply reply = connection.exchange(request);
+      PeerReply reply = connection.exchange(request);
       if (activeCalls.remove(connection, overdue)) {
         pool.releaseConnection(connection);
       }

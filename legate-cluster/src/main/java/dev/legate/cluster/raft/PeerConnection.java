@@ -20,9 +20,6 @@ import javax.net.ssl.SSLSocket;
 final class PeerConnection implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  /** A handler's result, or the message of its failure. */
-  record Reply(boolean succeeded, ByteString content) {}
-
   private final Socket socket;
   private final DataInputStream input;
   private final DataOutputStream output;
@@ -60,10 +57,9 @@ final class PeerConnection implements AutoCloseable {
     }
   }
 
-  Reply exchange(PeerRequest request) throws IOException {
+  PeerReply exchange(PeerRequest request) throws IOException {
     request.writeTo(output);
-    return new Reply(
-        input.readBoolean(), UnsafeByteOperations.unsafeWrap(PeerRequest.readContent(input)));
+    return PeerReply.readFrom(input);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -33,25 +36,31 @@ final class PeerServer implements AutoCloseable {
   /** The plaintext of one TLS record. */
   static final int BUFFER_BYTES = 16 << 10;
 
+  /** This fits the send buffer of an idle connection, so its writer never waits for the peer. */
+  static final int MAX_NONBLOCKING_BYTES = 16_000;
+
   static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private static final Logger logger = LoggerFactory.getLogger(PeerServer.class);
   private static final int MAX_CONNECTIONS = 4096;
 
   interface Handler {
-    byte[] handle(String callerNode, PeerRequest request) throws IOException;
+    /** The thread that completes the result also sends it. */
+CompletableFuture<byte[]> handle(String callerNode, PeerRequest request) throws IOException;
   }
 
   private final String site;
   private final SSLContext tls;
+  private final Executor executor;
   private final Handler handler;
   private final ServerSocket listener = new ServerSocket();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
 
-  PeerServer(String site, SSLContext tls, Handler handler) throws IOException {
+  PeerServer(String site, SSLContext tls, Executor executor, Handler handler) throws IOException {
     this.site = site;
     this.tls = tls;
-    this.handler = handler;
+    this.executor = executor;
+this.handler = handler;
   }
 
   void start(InetSocketAddress address) throws IOException {
@@ -135,20 +144,35 @@ final class PeerServer implements AutoCloseable {
     return secure;
   }
 
-  private void answerRequest(String callerNode, PeerRequest request, DataOutputStream output)
-      throws IOException {
-    byte[] content;
-    boolean succeeded = false;
+  private void answerRequest(String callerNode, PeerRequest request, DataOutputStream output) {
+    CompletableFuture<byte[]> result;
     try {
-      content = handler.handle(callerNode, request);
-      succeeded = true;
+      result = handler.handle(callerNode, request);
     } catch (IOException | RuntimeException e) {
-      logger.debug("{} failed: groupId={}", request.operation(), request.groupId(), e);
-      content = String.valueOf(e.getMessage()).getBytes(UTF_8);
+      result = CompletableFuture.failedFuture(e);
     }
-    output.writeBoolean(succeeded);
-    output.writeInt(content.length);
-    output.write(content);
-    output.flush();
+    var _ =
+        result
+            .thenApply(content -> new PeerReply(/* succeeded= */ true, content))
+            .exceptionally(failure -> {
+              logger.debug("{} failed: groupId={}", request.operation(), request.groupId(), failure);
+              return PeerReply.ofFailure(requireNonNull(failure.getCause()));
+            })
+            .thenAccept(reply -> {
+              if (reply.content().length <= MAX_NONBLOCKING_BYTES) {
+                sendReply(reply, output);
+              } else {
+                executor.execute(() -> sendReply(reply, output));
+              }
+            });
+  }
+
+  private static void sendReply(PeerReply reply, DataOutputStream output) {
+    try {
+      reply.writeTo(output);
+    } catch (IOException e) {
+      // The connection's own thread fails to read as well, and closes it.
+      logger.debug("Cannot send a reply", e);
+    }
   }
 }

@@ -1,5 +1,11 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import static com.google.common.base.Preconditions.checkState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +48,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private final RatisStateMachine stateMachine;
   private final LeaderContact leaderContact;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
-  private final Object appendMonitor = new Object();
+  private final Semaphore appendPermit = new Semaphore(1);
   private volatile boolean draining;
   private volatile boolean snapshotRequired;
 
@@ -55,36 +61,30 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     leaderContact = new LeaderContact(consensus, groupId);
   }
 
-  byte[] receiveEntries(ByteString content) throws IOException {
+  CompletableFuture<byte[]> receiveEntries(ByteString content) throws IOException {
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(content.asReadOnlyByteBuffer());
     long termFloor = guard.findTermFloor().orElseThrow(this::createRecoveringException);
     if (request.getLeaderTerm() < termFloor) {
-      return AppendEntriesReplyProto.newBuilder()
+      return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
           .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-          .setTerm(termFloor)
-          .build()
-          .toByteArray();
+          .setTerm(termFloor).build().toByteArray());
     }
     leaderContact.recordRequest(request.getLeaderTerm());
-    RaftServer.Division division = stateMachine.getDivision();
     // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
     // must wait for the flush of the first, and must fail if that flush did.
-    synchronized (appendMonitor) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(appendPermit, ConsensusNode.CALL_TIMEOUT)) {
+      throw new IOException("earlier entries are still being flushed");
+    }
+    try {
       stateMachine.requireNoFailure();
-      AppendEntriesReplyProto reply = ((RaftServerProtocol) division).appendEntries(request);
-      long lastIndex =
-          (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
-              + request.getEntriesCount();
-      if (reply.getServerReply().getSuccess()) {
-        if (division.getRaftLog().getFlushIndex() < lastIndex) {
-          throw new IOException("entry " + lastIndex + " is not durable");
-        }
-        stateMachine.syncAfterTruncation(lastIndex);
-      }
-      leaderContact.recordReply(
-          request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
-      return reply.toByteArray();
+      return ((RaftServerAsynchronousProtocol) stateMachine.getDivision())
+          .appendEntriesAsync(request)
+          .thenApply(reply -> finishAppend(request, reply))
+          .whenComplete((_, _) -> appendPermit.release());
+    } catch (IOException | RuntimeException e) {
+      appendPermit.release();
+      throw e;
     }
   }
 
@@ -201,6 +201,25 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
 
   @Override
   public void close() {}
+
+  private byte[] finishAppend(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+    if (reply.getServerReply().getSuccess()) {
+      long lastIndex =
+          (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
+              + request.getEntriesCount();
+      checkState(
+          stateMachine.getDivision().getRaftLog().getFlushIndex() >= lastIndex,
+          "entry %s is not durable",
+          lastIndex);
+      try {
+        stateMachine.syncAfterTruncation(lastIndex);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    leaderContact.recordReply(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
+    return reply.toByteArray();
+  }
 
   @CanIgnoreReturnValue
   private byte[] callPeer(RaftRpcRequestProto header, Operation operation, byte[] content)

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -172,9 +173,9 @@ final class RatisGroup implements ConsensusGroup {
   }
 
   @Override
-  public ProposalReply propose(byte[] content, Duration timeout) {
+  public CompletableFuture<ProposalReply> propose(byte[] content) {
     if (!guard.isRecovered() || !division.getInfo().isLeaderReady() || findFailure().isPresent()) {
-      return NOT_ACCEPTED;
+      return CompletableFuture.completedFuture(NOT_ACCEPTED);
     }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
@@ -187,22 +188,12 @@ final class RatisGroup implements ConsensusGroup {
             .build();
     try {
       // The division, unlike the server, appends without a hand-off to another thread.
-      RaftClientReply reply =
-          waitForReply(
-              ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request),
-              timeout);
-      // After a failure, entries are skipped and have no result.
-      stateMachine.requireNoFailure();
-      return ProposalReply.newBuilder()
-          .setOutcome(ProposalReply.Outcome.COMMITTED)
-          .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
-          .build();
-    } catch (LeaderNotReadyException | LeaderSteppingDownException e) {
-      return NOT_ACCEPTED;
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .thenApply(this::convertReply)
+          .exceptionally(this::convertFailure);
     } catch (IOException | RuntimeException e) {
-      // This includes NotLeaderException, with which a deposed leader fails appended entries too.
-      logger.debug("Shard {}: a proposal has no result", groupId, e);
-      return UNKNOWN;
+      return CompletableFuture.completedFuture(convertFailure(e));
     }
   }
 
@@ -296,6 +287,27 @@ final class RatisGroup implements ConsensusGroup {
     // On its own thread, because an interrupt makes Ratis return while its threads still write.
     Uninterruptibles.joinUninterruptibly(
         Thread.ofPlatform().name("raft-close-" + groupId).start(this::closeServer));
+  }
+
+  private ProposalReply convertReply(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      return convertFailure(reply.getException());
+    }
+    // After a failure, entries are skipped and have no result.
+    return stateMachine.findFailure().isPresent()
+        ? UNKNOWN
+        : ProposalReply.newBuilder()
+          .setOutcome(ProposalReply.Outcome.COMMITTED)
+          .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
+          .build();
+  }
+
+  private ProposalReply convertFailure(Throwable failure) {
+    logger.debug("Shard {}: a proposal has no result", groupId, failure);
+    // NotLeaderException is no proof, because a deposed leader fails appended entries with it too.
+    return failure instanceof LeaderNotReadyException || failure instanceof LeaderSteppingDownException
+        ? NOT_ACCEPTED
+        : UNKNOWN;
   }
 
   private void closeServer() {

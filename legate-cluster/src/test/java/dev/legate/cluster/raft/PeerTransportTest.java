@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +32,7 @@ class PeerTransportTest {
   void startEchoServer() throws IOException {
     authority = CertificateAuthority.create(directory.resolve("authority"));
     SSLContext tls = authority.issue("frankfurt", "a", directory.resolve("a")).createSslContext();
-    server = new PeerServer("frankfurt", tls, (_, request) -> request.content().toByteArray());
+    server = new PeerServer("frankfurt", tls, Thread::startVirtualThread, (_, request) -> CompletableFuture.completedFuture(request.content().toByteArray()));
     server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   }
 
