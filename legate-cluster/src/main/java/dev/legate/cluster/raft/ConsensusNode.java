@@ -67,7 +67,7 @@ public final class ConsensusNode implements AutoCloseable {
     electionTimeout = new ElectionTimeout(config.electionTimeout());
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
-    client = new PeerClient(settings.site(), tls, peers::findAddress);
+    client = new PeerClient(settings.site(), tls, executor, peers::findAddress);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -189,6 +189,7 @@ public final class ConsensusNode implements AutoCloseable {
       nextWindowAdvance = Deadline.after(Duration.ofSeconds(1));
       electionTimeout.advanceWindow();
     }
+    groups.values().forEach(group -> group.endpoint().sendDueHeartbeats());
     nextTick = Deadline.after(TICK_INTERVAL);
   }
 

@@ -1,5 +1,9 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.base.Throwables;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -33,14 +37,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends the leader's log to one follower, one request at a time, so entries batch up under load.
  *
+ * <p>Whichever thread makes a request due also sends it. The appender's own thread sends only what
+ * may have to be read from the disk.
+ *
  * <p>Unlike Ratis's appenders it accepts that a follower can lose entries which it acknowledged.
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger logger = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int TARGET_REQUEST_BYTES = 1 << 20;
 
-  /** A new commit index waits this long for entries to travel with, unless a read needs it. */
-  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(10);
+  /** A new commit index waits this long, and until the next tick, for entries to travel with, unless a read needs it. */
+  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
+
+  /** Entries further behind the end of the log may have left its cache. */
+  private static final int MAX_CACHED_LAG_ENTRIES = 64;
 
   private final ConsensusNode consensus;
   private final int groupId;
@@ -49,15 +59,19 @@ final class FollowerAppender extends LogAppenderBase {
   private final Set<FollowerAppender> runningAppenders;
   private final AtomicBoolean probing = new AtomicBoolean();
   private final RetainedSignal signal = new RetainedSignal();
-  private volatile boolean waitingForReply;
+
+  /** Held from the start of a request until its reply is processed, and before the appender runs. */
+  private final AtomicBoolean busy = new AtomicBoolean(true);
+
+  private volatile Deadline nextRetry = Deadline.after(Duration.ZERO);
   private volatile Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
   private final AtomicLong awaitedCommitIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
   private volatile long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
-  private Deadline nextCommitNotice = Deadline.after(Duration.ZERO);
+  private volatile Deadline nextCommitNotice = Deadline.after(Duration.ZERO);
   private boolean reachable = true;
 
   /** False while the follower's position is a guess, when requests carry no entries. */
-  private boolean positionKnown = true;
+  private volatile boolean positionKnown = true;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -84,17 +98,10 @@ final class FollowerAppender extends LogAppenderBase {
       if (getLeaderState().isFollowerBootstrapping(getFollower())) {
         forgetPosition();
       }
+      busy.set(false);
       while (isRunning() && !Thread.currentThread().isInterrupted()) {
-        if (isRequestDue()) {
-          replicate();
-        } else {
-          signal.await(getNextRequestTime().getRemaining().toNanos(), NANOSECONDS);
-        }
-      }
-    } catch (IllegalStateException e) {
-      // Ratis asserts that the term is unchanged, which a concurrent step-down can falsify.
-      if (isRunning()) {
-        throw e;
+        sendIfDue(/* mayReadDisk= */ true);
+        signal.await(heartbeatInterval.multipliedBy(2).toNanos(), NANOSECONDS);
       }
     } finally {
       runningAppenders.remove(this);
@@ -103,7 +110,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void notifyLogAppender() {
-    signal.signal();
+    sendIfDue(/* mayReadDisk= */ false);
   }
 
   @Override
@@ -120,6 +127,12 @@ final class FollowerAppender extends LogAppenderBase {
     return followerName;
   }
 
+  void sendHeartbeatIfDue() {
+    if (getNextRequestTime().isExpired()) {
+      notifyLogAppender();
+    }
+  }
+
   void expediteCommit(long commitIndex) {
     if (awaitedCommitIndex.accumulateAndGet(commitIndex, Math::max) > sentCommitIndex) {
       notifyLogAppender();
@@ -128,7 +141,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   /** Keeps a follower that is merely slow, or waiting for its disk, from counting as lost. */
   void probeIfSlow() {
-    if (waitingForReply && nextHeartbeat.isExpired() && probing.compareAndSet(false, true)) {
+    if (busy.get() && nextHeartbeat.isExpired() && probing.compareAndSet(false, true)) {
       consensus.executor().execute(this::probeFollower);
     }
   }
@@ -161,35 +174,59 @@ final class FollowerAppender extends LogAppenderBase {
         : nextHeartbeat;
   }
 
-  private void replicate() throws InterruptedException {
+  private void sendIfDue(boolean mayReadDisk) {
     try {
-      long nextIndex = getFollower().getNextIndex();
-      TermIndex previous = getPrevious(nextIndex);
-      if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
-        forgetPosition();
-        callFollower(Operation.REQUIRE_SNAPSHOT, Int64Value.of(nextIndex).toByteArray());
-        Thread.sleep(heartbeatInterval);
-      } else {
-        sendEntries(nextIndex, previous);
+      if (busy.get() || !nextRetry.isExpired() || !isRunning() || !isRequestDue()) {
+        return;
       }
-      if (!reachable) {
-        reachable = true;
-        logger.info("Shard {}: replicating to {} again", groupId, followerName);
+      if (!mayReadDisk && getRaftLog().getNextIndex() - getFollower().getNextIndex() > MAX_CACHED_LAG_ENTRIES) {
+        signal.signal();
+        return;
       }
-    } catch (RaftLogIOException e) {
-      getServer().getStateMachine().event().notifyLogFailed(e, null);
-      Thread.sleep(heartbeatInterval);
-    } catch (IOException e) {
-      if (reachable && isRunning()) {
-        logger.info("Shard {}: cannot replicate to {}: {}", groupId, followerName, e.toString());
-      }
-      reachable = false;
-      positionKnown = false;
-      Thread.sleep(heartbeatInterval);
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      logger.debug("Shard {}: the log was closed during replication", groupId, e);
+      return;
+    }
+    if (busy.compareAndSet(false, true)) {
+      var _ = startRequest().whenComplete((_, failure) -> finishRequest(failure));
     }
   }
 
-  private void sendEntries(long nextIndex, @Nullable TermIndex previous) throws IOException {
+  private CompletableFuture<?> startRequest() {
+    try {
+      long nextIndex = getFollower().getNextIndex();
+      TermIndex previous = getPrevious(nextIndex);
+      if (nextIndex >= getRaftLog().getStartIndex() && (previous != null || nextIndex == 0)) {
+        return sendEntries(nextIndex, previous);
+      }
+      forgetPosition();
+      nextRetry = Deadline.after(heartbeatInterval);
+      return callFollower(Operation.REQUIRE_SNAPSHOT, Int64Value.of(nextIndex).toByteArray());
+    } catch (RaftLogIOException e) {
+      getServer().getStateMachine().event().notifyLogFailed(e, null);
+      return CompletableFuture.failedFuture(e);
+    } catch (RuntimeException e) {
+      // Ratis asserts that the term is unchanged, which a concurrent step-down can falsify.
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void finishRequest(@Nullable Throwable failure) {
+    if (failure != null) {
+      if (reachable && isRunning()) {
+        logger.info("Shard {}: cannot replicate to {}: {}", groupId, followerName, Throwables.getRootCause(failure).toString());
+      }
+      positionKnown = false;
+      nextRetry = Deadline.after(heartbeatInterval);
+    } else if (!reachable) {
+      logger.info("Shard {}: replicating to {} again", groupId, followerName);
+    }
+    reachable = failure == null;
+    busy.set(false);
+    notifyLogAppender();
+  }
+
+  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous) throws RaftLogIOException {
     List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
@@ -203,12 +240,18 @@ final class FollowerAppender extends LogAppenderBase {
             .build();
     // The log is truncated only after a step-down, so the entries were read in the request's term.
     // Taking Ratis's monitor instead would deadlock with a step-down, which waits for this thread.
-    if (!isRunning()) {
-      return;
-    }
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(
-            callFollower(Operation.APPEND_ENTRIES, request.toByteArray()));
+    checkState(isRunning(), "the leader has stepped down");
+    return callFollower(Operation.APPEND_ENTRIES, request.toByteArray())
+        .thenAccept(reply -> {
+          try {
+            processReply(AppendEntriesReplyProto.parseFrom(reply), lastIndex, commitIndex);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private void processReply(AppendEntriesReplyProto reply, long lastIndex, long commitIndex) throws IOException {
     markFollowerAlive();
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -254,24 +297,12 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setNextIndex(getRaftLog().getNextIndex());
   }
 
-  @CanIgnoreReturnValue
-  private byte[] callFollower(Operation operation, byte[] content) throws IOException {
+  private CompletableFuture<byte[]> callFollower(Operation operation, byte[] content) {
     nextHeartbeat = Deadline.after(heartbeatInterval);
     // Nodes read their copy of the catalog without asking the leader.
     nextCommitNotice =
         Deadline.after(
             groupId == SiteCluster.METADATA_SHARD_ID ? Duration.ZERO : COMMIT_NOTICE_DELAY);
-    waitingForReply = true;
-    try {
-      return consensus
-          .client()
-          .call(
-              followerName,
-              new PeerRequest(operation, groupId, content),
-              ConsensusNode.CALL_TIMEOUT,
-              () -> !isRunning());
-    } finally {
-      waitingForReply = false;
-    }
+    return consensus.client().startCall(followerName, new PeerRequest(operation, groupId, content), ConsensusNode.CALL_TIMEOUT, () -> !isRunning());
   }
 }

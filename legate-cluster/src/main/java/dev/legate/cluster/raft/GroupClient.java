@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletionException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -153,12 +154,10 @@ public final class GroupClient {
       PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
       Duration attemptTimeout = Comparators.min(timeout, ConsensusNode.CALL_TIMEOUT);
       return ProposalReply.parseFrom(
-          consensus.client().call(leader, request, attemptTimeout, () -> isReplaced(leader)));
-    } catch (PeerClient.NotSentException e) {
-      return RatisGroup.NOT_ACCEPTED;
-    } catch (IOException e) {
+          consensus.client().startCall(leader, request, attemptTimeout, () -> isReplaced(leader)).join());
+    } catch (IOException | CompletionException e) {
       logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, e);
-      return RatisGroup.UNKNOWN;
+return e.getCause() instanceof PeerClient.NotSentException ? RatisGroup.NOT_ACCEPTED : RatisGroup.UNKNOWN;
     }
   }
 

@@ -1,5 +1,11 @@
 package dev.legate.cluster.raft;
 
+import java.net.SocketTimeoutException;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -25,7 +31,10 @@ import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 
 /**
- * Makes blocking calls to other nodes' Raft ports over pooled connections.
+ * Calls other nodes' Raft ports over pooled connections, with one call at a time on each.
+ *
+ * <p>The caller writes a small request itself, and the connection's thread completes the result. So
+ * a call wakes one thread on each node, and what depends on a result must not block.
  *
  * <p>A socket write has no timeout, so a watchdog ends overdue calls by closing their sockets.
  */
@@ -43,16 +52,20 @@ final class PeerClient implements AutoCloseable {
     }
   }
 
+  private record Call(Pool pool, PeerRequest request, BooleanSupplier overdue, CompletableFuture<byte[]> result) {}
+
   private final String site;
   private final SSLContext tls;
+  private final Executor executor;
   private final Function<String, Optional<NodeAddress>> addresses;
   private final Map<String, Pool> pools = new ConcurrentHashMap<>();
-  private final Map<PeerConnection, BooleanSupplier> activeCalls = new ConcurrentHashMap<>();
+  private final Map<PeerConnection, Call> activeCalls = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  PeerClient(String site, SSLContext tls, Function<String, Optional<NodeAddress>> addresses) {
+  PeerClient(String site, SSLContext tls, Executor executor, Function<String, Optional<NodeAddress>> addresses) {
     this.site = site;
     this.tls = tls;
+this.executor = executor;
     this.addresses = addresses;
   }
 
@@ -61,27 +74,42 @@ final class PeerClient implements AutoCloseable {
   }
 
   byte[] call(String node, PeerRequest request, Duration timeout) throws IOException {
-    return call(node, request, timeout, () -> false);
+    try {
+      return startCall(node, request, timeout, () -> false).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("The call to " + node + " was interrupted", e);
+    }
   }
 
-  /** Fails after {@code timeout}, or soon after the non-blocking {@code abandoned} turns true. */
-  byte[] call(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned)
-      throws IOException {
+  /**
+   * Never blocks. The result fails with an {@link IOException} after {@code timeout}, or soon after
+   * the non-blocking {@code abandoned} turns true.
+   */
+  CompletableFuture<byte[]> startCall(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned) {
     Pool pool = pools.computeIfAbsent(node, Pool::new);
     if (!pool.permits.tryAcquire()) {
-      throw new NotSentException(node, "too many open calls");
+      return CompletableFuture.failedFuture(new NotSentException(node, "too many open calls"));
     }
-    try {
-      Deadline deadline = Deadline.after(timeout);
-      PeerReply reply =
-          exchange(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean());
-      if (!reply.succeeded()) {
-        throw new IOException(node + " answered: " + new String(reply.content(), UTF_8));
-      }
-      return reply.content();
-    } finally {
-      pool.permits.release();
+    Deadline deadline = Deadline.after(timeout);
+    Call call =
+        new Call(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean(), new CompletableFuture<>());
+    PeerConnection connection =
+        request.content().size() <= PeerServer.MAX_NONBLOCKING_BYTES ? pool.pollIdleConnection(Duration.ZERO) : null;
+    if (connection != null) {
+      sendRequest(call, connection);
+    } else {
+      executor.execute(() -> {
+        try {
+          sendRequest(call, pool.acquireConnection(call.overdue()));
+        } catch (NotSentException e) {
+          failCall(call, e);
+        }
+      });
     }
+    return call.result();
   }
 
   @Override
@@ -91,32 +119,58 @@ final class PeerClient implements AutoCloseable {
     activeCalls.keySet().forEach(PeerConnection::close);
   }
 
-  private PeerReply exchange(Pool pool, PeerRequest request, BooleanSupplier overdue)
-      throws IOException {
-    PeerConnection connection = pool.acquireConnection(overdue);
-    activeCalls.put(connection, overdue);
+  private void sendRequest(Call call, PeerConnection connection) {
+    activeCalls.put(connection, call);
     try {
-      PeerReply reply = connection.exchange(request);
-      if (activeCalls.remove(connection, overdue)) {
-        pool.releaseConnection(connection);
-      }
-      return reply;
+      connection.writeRequest(call.request());
     } catch (IOException e) {
-      connection.close();
-      if (activeCalls.remove(connection, overdue)) {
-        // Not the watchdog's doing: the peer has restarted, which breaks the idle connections too.
-        pool.closeIdleConnections();
-      }
-      throw e;
+      abortConnection(connection, e);
     }
+  }
+
+  private void receiveReplies(PeerConnection connection) {
+    try {
+      while (true) {
+        PeerReply reply = connection.readReply();
+        Call call = activeCalls.remove(connection);
+        if (call == null) {
+          throw new IOException("A reply has no call");
+        }
+        call.pool().releaseConnection(connection);
+        if (reply.succeeded()) {
+          call.pool().permits.release();
+          call.result().complete(reply.content());
+        } else {
+          failCall(call, new IOException(call.pool().node + " answered: " + new String(reply.content(), UTF_8)));
+        }
+      }
+    } catch (IOException e) {
+      abortConnection(connection, e);
+    }
+  }
+
+  private void abortConnection(PeerConnection connection, IOException failure) {
+    connection.close();
+    Call call = activeCalls.remove(connection);
+    if (call != null) {
+      // The peer's machine may have restarted, which silently breaks the idle connections too.
+      call.pool().closeIdleConnections();
+      failCall(call, failure);
+    }
+  }
+
+  private static void failCall(Call call, IOException failure) {
+    call.pool().permits.release();
+    call.result().completeExceptionally(failure);
   }
 
   private void watchCalls() {
     while (!closed || !activeCalls.isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(WATCHDOG_INTERVAL);
-      activeCalls.forEach((connection, overdue) -> {
-        if (overdue.getAsBoolean() && activeCalls.remove(connection, overdue)) {
+      activeCalls.forEach((connection, call) -> {
+        if (call.overdue().getAsBoolean() && activeCalls.remove(connection, call)) {
           connection.close();
+          failCall(call, new SocketTimeoutException(call.pool().node + " did not answer in time"));
         }
       });
     }
@@ -131,8 +185,10 @@ final class PeerClient implements AutoCloseable {
 
     private final String node;
     private final Semaphore permits = new Semaphore(MAX_CALLS_PER_PEER);
-    private final BlockingDeque<PeerConnection> idle =
-        new LinkedBlockingDeque<>(MAX_IDLE_CONNECTIONS_PER_PEER);
+
+    // No lock: Raft's threads would queue on it behind a virtual thread that waits for a carrier.
+    private final Deque<PeerConnection> idle = new ConcurrentLinkedDeque<>();
+    private final Semaphore idleCount = new Semaphore(0);
     private Future<?> handshake = CompletableFuture.completedFuture(true);
 
     Pool(String node) {
@@ -141,35 +197,45 @@ final class PeerClient implements AutoCloseable {
 
     /** Returns the first connection that another call releases or a handshake produces. */
     PeerConnection acquireConnection(BooleanSupplier overdue) throws NotSentException {
-      PeerConnection connection = idle.pollFirst();
-      try {
-        while (connection == null) {
-          if (overdue.getAsBoolean()) {
-            throw new NotSentException(node, "no connection was available in time");
-          }
-          Future<?> attempt = startOrJoinHandshake();
-          connection = idle.pollFirst(POLL_INTERVAL.toMillis(), MILLISECONDS);
-          if (connection == null && attempt.state() == Future.State.FAILED) {
-            throw new NotSentException(node, attempt.exceptionNow().toString());
-          }
+      PeerConnection connection = pollIdleConnection(Duration.ZERO);
+      while (connection == null) {
+        if (overdue.getAsBoolean()) {
+          throw new NotSentException(node, "no connection was available in time");
         }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new NotSentException(node, "the call was interrupted");
+        Future<?> attempt = startOrJoinHandshake();
+        connection = pollIdleConnection(POLL_INTERVAL);
+        if (connection == null && attempt.state() == Future.State.FAILED) {
+          throw new NotSentException(node, attempt.exceptionNow().toString());
+        }
       }
       return connection;
     }
 
+    @Nullable PeerConnection pollIdleConnection(Duration timeout) {
+      while (Uninterruptibles.tryAcquireUninterruptibly(idleCount, timeout)) {
+        PeerConnection connection = idle.removeFirst();
+        if (connection.isOpen()) {
+          return connection;
+        }
+      }
+      return null;
+    }
+
     void releaseConnection(PeerConnection connection) {
-      if (!idle.offerFirst(connection) || closed) {
+      boolean retained = idleCount.availablePermits() < MAX_IDLE_CONNECTIONS_PER_PEER;
+      if (retained) {
+        idle.addFirst(connection);
+        idleCount.release();
+      }
+      if (!retained || closed) {
         connection.close();
       }
     }
 
     void closeIdleConnections() {
-      List<PeerConnection> connections = new ArrayList<>();
-      idle.drainTo(connections);
-      connections.forEach(PeerConnection::close);
+      while (idleCount.tryAcquire()) {
+        idle.removeFirst().close();
+      }
     }
 
     private synchronized Future<?> startOrJoinHandshake() {
@@ -178,7 +244,9 @@ final class PeerClient implements AutoCloseable {
             new FutureTask<>(() -> {
               NodeAddress address =
                   addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
-              releaseConnection(PeerConnection.open(tls, site, address));
+              PeerConnection connection = PeerConnection.open(tls, site, address);
+Thread.ofPlatform().daemon().name("raft-replies").start(() -> receiveReplies(connection));
+releaseConnection(connection);
               return true;
             });
         handshake = task;

@@ -57,9 +57,16 @@ final class PeerConnection implements AutoCloseable {
     }
   }
 
-  PeerReply exchange(PeerRequest request) throws IOException {
+  void writeRequest(PeerRequest request) throws IOException {
     request.writeTo(output);
+  }
+
+  PeerReply readReply() throws IOException {
     return PeerReply.readFrom(input);
+  }
+
+  boolean isOpen() {
+    return !socket.isClosed();
   }
 
   @Override

@@ -132,6 +132,10 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     }
   }
 
+  void sendDueHeartbeats() {
+    appenders.forEach(FollowerAppender::sendHeartbeatIfDue);
+  }
+
   void probeSlowFollowers() {
     appenders.forEach(FollowerAppender::probeIfSlow);
   }

@@ -75,8 +75,7 @@ class PeerTransportTest {
     try (PeerClient client =
         new PeerClient(
             "frankfurt",
-            tls.createSslContext(),
-            node -> Optional.of(new NodeAddress(node, "127.0.0.1", 1, server.getPort())))) {
+            tls.createSslContext(), Thread::startVirtualThread, node -> Optional.of(new NodeAddress(node, "127.0.0.1", 1, server.getPort())))) {
       client.start();
       return client.call(expectedNode, REQUEST, TIMEOUT);
     }
