@@ -45,6 +45,7 @@ public final class ConsensusNode implements AutoCloseable {
   private final PeerDirectory peers;
   private final PeerClient client;
   private final PeerServer server;
+  private final CoarseTimeouts timeouts = new CoarseTimeouts();
   private final ElectionTimeout electionTimeout;
   private final PeriodicTask ticker = new PeriodicTask("raft-ticker", TICK_INTERVAL, this::runTick);
   private final DiskGenerations generations;
@@ -76,6 +77,7 @@ public final class ConsensusNode implements AutoCloseable {
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
     generationTask.start();
     ticker.start();
+timeouts.start();
   }
 
   public String nodeName() {
@@ -124,6 +126,7 @@ public final class ConsensusNode implements AutoCloseable {
     server.close();
     client.close();
     ticker.close();
+timeouts.close();
     generationTask.close();
   }
 
@@ -156,6 +159,10 @@ public final class ConsensusNode implements AutoCloseable {
   DiskGenerations generations() {
     return generations;
   }
+
+  CoarseTimeouts timeouts() {
+ return timeouts;
+}
 
   PeerClient client() {
     return client;

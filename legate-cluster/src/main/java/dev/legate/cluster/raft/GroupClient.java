@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import java.util.concurrent.CompletionException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -123,42 +126,57 @@ public final class GroupClient {
 
   /**
    * Proposes {@code content} until it commits or the deadline passes. It may commit more than once.
-   * The outcome is {@code NOT_ACCEPTED} only if that of every attempt was.
+   * The outcome is {@code NOT_ACCEPTED} only if that of every attempt was. What depends on the result must not block.
    */
-  public ProposalReply propose(byte[] content, Deadline deadline) {
-    ProposalReply failure = RatisGroup.NOT_ACCEPTED;
-    Optional<String> leader =
-        findLeader().or(() -> confirmLeader(deadline).map(MemberStatus::getNode));
-    while (leader.isPresent() && !deadline.isExpired()) {
-      ProposalReply reply = proposeTo(leader.get(), content, deadline.getRemaining());
-      if (reply.getOutcome() == ProposalReply.Outcome.COMMITTED) {
-        return reply;
-      }
-      if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
-        failure = reply;
-      }
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      leader = confirmLeader(deadline).map(MemberStatus::getNode);
-    }
-    return failure;
+  public CompletableFuture<ProposalReply> propose(byte[] content, Deadline deadline) {
+    return findLeader()
+        .filter(_ -> !deadline.isExpired())
+        .map(leader -> proposeTo(leader, content, deadline))
+        .orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED))
+        .thenCompose(reply ->
+            reply.getOutcome() == ProposalReply.Outcome.COMMITTED
+                ? completedFuture(reply)
+                : supplyAsync(() -> retryProposal(content, reply, deadline), consensus.executor()));
   }
 
-  private ProposalReply proposeTo(String leader, byte[] content, Duration timeout) {
+  private ProposalReply retryProposal(byte[] content, ProposalReply firstReply, Deadline deadline) {
+    ProposalReply result = firstReply;
+    while (result.getOutcome() != ProposalReply.Outcome.COMMITTED) {
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      Optional<MemberStatus> leader = confirmLeader(deadline);
+      if (leader.isEmpty() || deadline.isExpired()) {
+        break;
+      }
+      ProposalReply reply = proposeTo(leader.get().getNode(), content, deadline).join();
+      if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
+        result = reply;
+      }
+    }
+    return result;
+  }
+
+  private CompletableFuture<ProposalReply> proposeTo(String leader, byte[] content, Deadline deadline) {
     if (leader.equals(consensus.nodeName())) {
-      return consensus
-          .findGroup(groupId)
-          .map(group -> group.propose(content).completeOnTimeout(RatisGroup.UNKNOWN, timeout.toNanos(), NANOSECONDS).join())
-          .orElse(RatisGroup.NOT_ACCEPTED);
+      // Not on the caller's thread: an interrupt would close the log, and a virtual thread could
+      // wait for a carrier while it holds Ratis's locks.
+      CompletableFuture<ProposalReply> reply =
+          completedFuture(content).thenComposeAsync(this::proposeLocally, consensus.executor());
+      return consensus.timeouts().completeAtDeadline(reply, deadline, RatisGroup.UNKNOWN);
     }
-    try {
-      PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
-      Duration attemptTimeout = Comparators.min(timeout, ConsensusNode.CALL_TIMEOUT);
-      return ProposalReply.parseFrom(
-          consensus.client().startCall(leader, request, attemptTimeout, () -> isReplaced(leader)).join());
-    } catch (IOException | CompletionException e) {
-      logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, e);
-return e.getCause() instanceof PeerClient.NotSentException ? RatisGroup.NOT_ACCEPTED : RatisGroup.UNKNOWN;
-    }
+    PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
+    Duration timeout = Comparators.min(deadline.getRemaining(), ConsensusNode.CALL_TIMEOUT);
+    return consensus
+        .client()
+        .startCall(leader, request, timeout, () -> isReplaced(leader))
+        .thenApply(reply -> PeerReply.parseContent(ProposalReply.parser(), reply))
+        .exceptionally(failure -> {
+          logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, failure);
+          return failure.getCause() instanceof PeerClient.NotSentException ? RatisGroup.NOT_ACCEPTED : RatisGroup.UNKNOWN;
+        });
+  }
+
+  private CompletableFuture<ProposalReply> proposeLocally(byte[] content) {
+    return consensus.findGroup(groupId).map(group -> group.propose(content)).orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED));
   }
 
   private boolean isReplaced(String leader) {

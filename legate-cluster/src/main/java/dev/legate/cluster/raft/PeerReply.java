@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,6 +16,14 @@ record PeerReply(boolean succeeded, byte[] content) {
 
   static PeerReply readFrom(DataInputStream input) throws IOException {
     return new PeerReply(input.readBoolean(), PeerRequest.readContent(input));
+  }
+
+  static <T> T parseContent(Parser<T> parser, byte[] content) {
+    try {
+      return parser.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void writeTo(DataOutputStream output) throws IOException {

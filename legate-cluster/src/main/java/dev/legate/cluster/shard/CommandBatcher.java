@@ -1,5 +1,9 @@
 package dev.legate.cluster.shard;
 
+import com.google.common.util.concurrent.UncheckedTimeoutException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.legate.cluster.SiteCluster;
@@ -127,19 +131,26 @@ final class CommandBatcher {
       lane = idleLanes.pollFirst();
     }
     if (lane != null) {
-      context.consensus().executor().execute(() -> drainQueue(lane));
+      commitNextBatch(lane);
     }
     return true;
   }
 
-  private void drainQueue(Lane lane) {
-    for (List<Submission> batch = takeBatch(lane); !batch.isEmpty(); batch = takeBatch(lane)) {
-      try {
-        commitBatch(lane, batch);
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
-        batch.forEach(submission -> submission.results().completeExceptionally(e));
-      }
+  /** Never blocks, so a lane runs on the threads that submit commands and complete proposals. */
+  private void commitNextBatch(Lane lane) {
+    List<Submission> batch = takeBatch(lane);
+    if (batch.isEmpty()) {
+      return;
     }
+    CompletableFuture<?> commit = CompletableFuture.completedFuture(batch).thenCompose(_ -> commitBatch(lane, batch));
+    // Continuing on this thread after an immediate result would recurse without a bound.
+    Executor executor = commit.isDone() ? context.consensus().executor() : Runnable::run;
+    var _ = commit.whenCompleteAsync((_, failure) -> {
+      if (failure != null) {
+        batch.forEach(submission -> submission.results().completeExceptionally(failure));
+      }
+      commitNextBatch(lane);
+    }, executor);
   }
 
   /** Returns an empty list after making the lane idle. */
@@ -151,32 +162,41 @@ final class CommandBatcher {
     return batch;
   }
 
-  private void commitBatch(Lane lane, List<Submission> batch) throws IOException {
+  private CompletableFuture<?> commitBatch(Lane lane, List<Submission> batch) {
     List<Command> commands =
         batch.stream().flatMap(submission -> submission.commands().stream()).toList();
     Deadline deadline =
         batch.stream().map(Submission::deadline).max(Comparator.naturalOrder()).orElseThrow();
     Timer.Sample sample = Timer.start();
-    ProposalReply reply = client.propose(lane.encodeNextBatch(commands), deadline);
-    sample.stop(commitTimer);
-    batchSizes.record(commands.size());
+    return client.propose(lane.encodeNextBatch(commands), deadline).thenAccept(reply -> {
+      sample.stop(commitTimer);
+      batchSizes.record(commands.size());
+      distributeResults(batch, commands.size(), reply);
+    });
+  }
+
+  private void distributeResults(List<Submission> batch, int commandCount, ProposalReply reply) {
     List<CommandResult> results =
         switch (reply.getOutcome()) {
-          case COMMITTED -> BatchResult.parseFrom(reply.getResult()).getResultsList();
-          case NOT_ACCEPTED ->
-              context.refuseAll(commands.size(), context.createOutageRefusal(shardId));
-          case UNKNOWN, UNRECOGNIZED -> throw new IOException("No leader confirmed the batch");
+          case COMMITTED -> parseResults(reply);
+          case NOT_ACCEPTED -> context.refuseAll(commandCount, context.createOutageRefusal(shardId));
+          case UNKNOWN, UNRECOGNIZED -> throw new UncheckedTimeoutException("No leader confirmed the batch");
         };
     checkState(
-        results.size() == commands.size(),
-        "resultCount=%s, commandCount=%s",
-        results.size(),
-        commands.size());
+        results.size() == commandCount, "resultCount=%s, commandCount=%s", results.size(), commandCount);
     int start = 0;
     for (Submission submission : batch) {
       int end = start + submission.commands().size();
       submission.results().complete(results.subList(start, end));
       start = end;
+    }
+  }
+
+  private static List<CommandResult> parseResults(ProposalReply reply) {
+    try {
+      return BatchResult.parseFrom(reply.getResult()).getResultsList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
