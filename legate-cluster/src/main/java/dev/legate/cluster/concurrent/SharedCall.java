@@ -1,5 +1,6 @@
 package dev.legate.cluster.concurrent;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -10,57 +11,54 @@ import org.jspecify.annotations.Nullable;
  * that began before it arrived, so the result reflects everything that preceded its arrival.
  */
 public final class SharedCall<T> {
-  private final Supplier<T> call;
+  private final Supplier<CompletableFuture<T>> call;
   private final Executor executor;
   private boolean running;
   private @Nullable CompletableFuture<T> next;
 
-  public SharedCall(Supplier<T> call, Executor executor) {
+  /** Shares {@code call}, which must not block. */
+  public SharedCall(Supplier<CompletableFuture<T>> call, Executor executor) {
     this.call = call;
     this.executor = executor;
   }
 
-  /** Runs the call on this thread if none is in progress, and otherwise joins the next one. */
-  public CompletableFuture<T> runOrJoin() {
-    return executeOrJoin(Runnable::run);
-  }
-
-  /** Like {@link #runOrJoin}, but never blocks. */
+  /** Starts the call if none is in progress, and otherwise joins the next one. */
   public CompletableFuture<T> startOrJoin() {
-    return executeOrJoin(executor);
-  }
-
-  private CompletableFuture<T> executeOrJoin(Executor firstExecutor) {
     synchronized (this) {
       if (running) {
         if (next == null) {
           next = new CompletableFuture<>();
         }
-        return next;
+        return next.copy();
       }
       running = true;
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    firstExecutor.execute(() -> runCall(result));
+    startCall(result);
     return result;
   }
 
-  private void runCall(CompletableFuture<T> result) {
-    try {
-      result.complete(call.get());
-    } catch (RuntimeException e) {
-      result.completeExceptionally(e);
-    } finally {
-      startNextCall();
-    }
+  private void startCall(CompletableFuture<T> result) {
+    CompletableFuture<T> started =
+        CompletableFuture.completedFuture(call).thenCompose(Supplier::get);
+    var _ =
+        started.whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(failure);
+              }
+              takeNextResult().ifPresent(this::startCall);
+            },
+            // Continuing on this thread after an immediate result would recurse without a bound.
+            started.isDone() ? executor : Runnable::run);
   }
 
-  private synchronized void startNextCall() {
-    CompletableFuture<T> waiting = next;
+  private synchronized Optional<CompletableFuture<T>> takeNextResult() {
+    Optional<CompletableFuture<T>> waiting = Optional.ofNullable(next);
     next = null;
-    running = waiting != null;
-    if (waiting != null) {
-      executor.execute(() -> runCall(waiting));
-    }
+    running = waiting.isPresent();
+    return waiting;
   }
 }

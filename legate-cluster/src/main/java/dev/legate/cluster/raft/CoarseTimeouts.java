@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * Timeouts that one thread checks periodically. Those of the JDK, including each timed wait of a
  * virtual thread, wake its scheduler thread whenever one is set.
@@ -20,7 +21,8 @@ final class CoarseTimeouts implements AutoCloseable {
   }
 
   private final Queue<Timeout<?>> timeouts = new ConcurrentLinkedQueue<>();
-  private final PeriodicTask task = new PeriodicTask("raft-timeouts", CHECK_INTERVAL, this::expireTimeouts);
+  private final PeriodicTask task =
+      new PeriodicTask("raft-timeouts", CHECK_INTERVAL, this::expireTimeouts);
   private volatile boolean closed;
 
   void start() {
@@ -28,7 +30,8 @@ final class CoarseTimeouts implements AutoCloseable {
   }
 
   /** Completes {@code future} with {@code fallback} soon after {@code deadline}, and returns it. */
-  <T> CompletableFuture<T> completeAtDeadline(CompletableFuture<T> future, Deadline deadline, T fallback) {
+  <T> CompletableFuture<T> completeAtDeadline(
+      CompletableFuture<T> future, Deadline deadline, T fallback) {
     if (!future.isDone()) {
       timeouts.add(new Timeout<>(future, deadline, fallback));
       if (closed) {

@@ -1,6 +1,5 @@
 package dev.legate.cluster.raft;
 
-import java.util.concurrent.CompletableFuture;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
@@ -9,12 +8,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group. */
 public interface ConsensusGroup extends AutoCloseable {
   MemberStatus getStatus() throws IOException;
 
-  /** Replicates and applies one entry, if this member is the leader. The result has no timeout, and completes on the applying thread. */
+  /**
+   * Replicates and applies one entry, if this member is the leader. The result has no timeout, and
+   * completes on the applying thread.
+   */
   CompletableFuture<ProposalReply> propose(byte[] content);
 
   /**

@@ -1,7 +1,7 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.ProposalReply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
@@ -9,6 +9,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -77,7 +78,7 @@ public final class ConsensusNode implements AutoCloseable {
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
     generationTask.start();
     ticker.start();
-timeouts.start();
+    timeouts.start();
   }
 
   public String nodeName() {
@@ -109,16 +110,7 @@ timeouts.start();
 
   /** Returns the status of a group's member on any node, or empty if that node does not answer. */
   public Optional<MemberStatus> tryFetchStatus(String node, int groupId) {
-    try {
-      PeerRequest request = new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId);
-      return Optional.of(
-          node.equals(nodeName())
-              ? getLocalStatus(groupId)
-              : MemberStatus.parseFrom(client.call(node, request, CALL_TIMEOUT)));
-    } catch (IOException e) {
-      logger.debug("Shard {}: {} reports no status", groupId, node, e);
-      return Optional.empty();
-    }
+    return startStatusCall(node, groupId).join();
   }
 
   @Override
@@ -126,7 +118,7 @@ timeouts.start();
     server.close();
     client.close();
     ticker.close();
-timeouts.close();
+    timeouts.close();
     generationTask.close();
   }
 
@@ -135,7 +127,7 @@ timeouts.close();
     return statusCalls
         .computeIfAbsent(
             new Member(node, groupId),
-            _ -> new SharedCall<>(() -> tryFetchStatus(node, groupId), executor))
+            _ -> new SharedCall<>(() -> startStatusCall(node, groupId), executor))
         .startOrJoin();
   }
 
@@ -161,8 +153,8 @@ timeouts.close();
   }
 
   CoarseTimeouts timeouts() {
- return timeouts;
-}
+    return timeouts;
+  }
 
   PeerClient client() {
     return client;
@@ -190,6 +182,27 @@ timeouts.close();
     groups.remove(groupId, group);
   }
 
+  private CompletableFuture<Optional<MemberStatus>> startStatusCall(String node, int groupId) {
+    if (node.equals(nodeName())) {
+      try {
+        return completedFuture(Optional.of(getLocalStatus(groupId)));
+      } catch (IOException e) {
+        return completedFuture(Optional.empty());
+      }
+    }
+    return client
+        .startCall(
+            node,
+            new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId),
+            CALL_TIMEOUT,
+            () -> false)
+        .thenApply(reply -> Optional.of(PeerReply.parseContent(MemberStatus.parser(), reply)))
+        .exceptionally(failure -> {
+          logger.debug("Shard {}: {} reports no status", groupId, node, failure);
+          return Optional.empty();
+        });
+  }
+
   private void runTick() {
     electionTimeout.recordDelay(System.nanoTime() - nextTick.nanoTime());
     if (nextWindowAdvance.isExpired()) {
@@ -207,7 +220,8 @@ timeouts.close();
     }
   }
 
-  private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request) throws IOException {
+  private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request)
+      throws IOException {
     if (peers.isRemoved(callerNode)) {
       throw new IOException(
           "node %s was removed from site %s".formatted(callerNode, settings.site()));
@@ -224,10 +238,13 @@ timeouts.close();
       }
       case PROPOSE ->
           getGroup(groupId)
-              .propose(request.content().toByteArray()).thenApply(ProposalReply::toByteArray);
+              .propose(request.content().toByteArray())
+              .thenApply(ProposalReply::toByteArray);
       case APPEND_ENTRIES -> getGroup(groupId).endpoint().receiveEntries(request.content());
-      case REQUEST_VOTE -> completedFuture(getGroup(groupId).endpoint().receiveVoteRequest(request.content()));
-      case START_ELECTION -> completedFuture(getGroup(groupId).endpoint().receiveElectionRequest(request.content()));
+      case REQUEST_VOTE ->
+          completedFuture(getGroup(groupId).endpoint().receiveVoteRequest(request.content()));
+      case START_ELECTION ->
+          completedFuture(getGroup(groupId).endpoint().receiveElectionRequest(request.content()));
       case REQUIRE_SNAPSHOT ->
           completedFuture(getGroup(groupId).endpoint().receiveSnapshotNotice(request.content()));
     };

@@ -1,22 +1,21 @@
 package dev.legate.cluster.raft;
 
-import com.google.common.base.Throwables;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.base.Throwables;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.raft.PeerRequest.Operation;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -46,7 +45,10 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Logger logger = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int TARGET_REQUEST_BYTES = 1 << 20;
 
-  /** A new commit index waits this long, and until the next tick, for entries to travel with, unless a read needs it. */
+  /**
+   * A new commit index waits this long, and until the next tick, for entries to travel with, unless
+   * a read needs it.
+   */
   private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
 
   /** Entries further behind the end of the log may have left its cache. */
@@ -60,7 +62,9 @@ final class FollowerAppender extends LogAppenderBase {
   private final AtomicBoolean probing = new AtomicBoolean();
   private final RetainedSignal signal = new RetainedSignal();
 
-  /** Held from the start of a request until its reply is processed, and before the appender runs. */
+  /**
+   * Held from the start of a request until its reply is processed, and before the appender runs.
+   */
   private final AtomicBoolean busy = new AtomicBoolean(true);
 
   private volatile Deadline nextRetry = Deadline.after(Duration.ZERO);
@@ -179,7 +183,8 @@ final class FollowerAppender extends LogAppenderBase {
       if (busy.get() || !nextRetry.isExpired() || !isRunning() || !isRequestDue()) {
         return;
       }
-      if (!mayReadDisk && getRaftLog().getNextIndex() - getFollower().getNextIndex() > MAX_CACHED_LAG_ENTRIES) {
+      if (!mayReadDisk
+          && getRaftLog().getNextIndex() - getFollower().getNextIndex() > MAX_CACHED_LAG_ENTRIES) {
         signal.signal();
         return;
       }
@@ -214,7 +219,11 @@ final class FollowerAppender extends LogAppenderBase {
   private void finishRequest(@Nullable Throwable failure) {
     if (failure != null) {
       if (reachable && isRunning()) {
-        logger.info("Shard {}: cannot replicate to {}: {}", groupId, followerName, Throwables.getRootCause(failure).toString());
+        logger.info(
+            "Shard {}: cannot replicate to {}: {}",
+            groupId,
+            followerName,
+            Throwables.getRootCause(failure).toString());
       }
       positionKnown = false;
       nextRetry = Deadline.after(heartbeatInterval);
@@ -226,7 +235,8 @@ final class FollowerAppender extends LogAppenderBase {
     notifyLogAppender();
   }
 
-  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous) throws RaftLogIOException {
+  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous)
+      throws RaftLogIOException {
     List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
@@ -251,7 +261,8 @@ final class FollowerAppender extends LogAppenderBase {
         });
   }
 
-  private void processReply(AppendEntriesReplyProto reply, long lastIndex, long commitIndex) throws IOException {
+  private void processReply(AppendEntriesReplyProto reply, long lastIndex, long commitIndex)
+      throws IOException {
     markFollowerAlive();
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -303,6 +314,12 @@ final class FollowerAppender extends LogAppenderBase {
     nextCommitNotice =
         Deadline.after(
             groupId == SiteCluster.METADATA_SHARD_ID ? Duration.ZERO : COMMIT_NOTICE_DELAY);
-    return consensus.client().startCall(followerName, new PeerRequest(operation, groupId, content), ConsensusNode.CALL_TIMEOUT, () -> !isRunning());
+    return consensus
+        .client()
+        .startCall(
+            followerName,
+            new PeerRequest(operation, groupId, content),
+            ConsensusNode.CALL_TIMEOUT,
+            () -> !isRunning());
   }
 }

@@ -1,9 +1,7 @@
 package dev.legate.cluster.raft;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
-import java.util.concurrent.CompletionException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -14,11 +12,11 @@ import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class GroupClient {
   private static final Logger logger = LoggerFactory.getLogger(GroupClient.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(5);
+
+  /** How long a read waits for one peer before it asks all members. */
+  private static final Duration FIRST_PEER_TIMEOUT = Duration.ofMillis(15);
 
   private final ConsensusNode consensus;
   private final int groupId;
@@ -45,7 +46,9 @@ public final class GroupClient {
   public GroupClient(ConsensusNode consensus, int groupId) {
     this.consensus = consensus;
     this.groupId = groupId;
-    this.confirmation = new SharedCall<>(this::pollForLeader, consensus.executor());
+    this.confirmation =
+        new SharedCall<>(
+            () -> supplyAsync(this::pollForLeader, consensus.executor()), consensus.executor());
   }
 
   /** Returns the last known leader, without blocking. */
@@ -68,13 +71,17 @@ public final class GroupClient {
    */
   public Optional<MemberStatus> confirmLeader(Deadline deadline) {
     try {
-      while (!deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
-        Optional<MemberStatus> leader =
-            confirmation.runOrJoin().get(deadline.getRemaining().toNanos(), NANOSECONDS);
-        if (leader.isPresent() || isInOutage()) {
-          return leader;
+      CompletableFuture<Optional<MemberStatus>> direct = confirmWithOnePeer();
+      Optional<MemberStatus> leader = limitFirstPeerWait(direct).get();
+      while (leader.isEmpty() && !deadline.isExpired()) {
+        CompletableFuture<Optional<MemberStatus>> poll = confirmation.startOrJoin();
+        var _ = direct.thenAccept(late -> late.ifPresent(_ -> poll.complete(late)));
+        leader = poll.get(deadline.getRemaining().toNanos(), NANOSECONDS);
+        if (isInOutage()) {
+          break;
         }
       }
+      return leader;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (TimeoutException e) {
@@ -126,7 +133,8 @@ public final class GroupClient {
 
   /**
    * Proposes {@code content} until it commits or the deadline passes. It may commit more than once.
-   * The outcome is {@code NOT_ACCEPTED} only if that of every attempt was. What depends on the result must not block.
+   * The outcome is {@code NOT_ACCEPTED} only if that of every attempt was. What depends on the
+   * result must not block.
    */
   public CompletableFuture<ProposalReply> propose(byte[] content, Deadline deadline) {
     return findLeader()
@@ -155,7 +163,8 @@ public final class GroupClient {
     return result;
   }
 
-  private CompletableFuture<ProposalReply> proposeTo(String leader, byte[] content, Deadline deadline) {
+  private CompletableFuture<ProposalReply> proposeTo(
+      String leader, byte[] content, Deadline deadline) {
     if (leader.equals(consensus.nodeName())) {
       // Not on the caller's thread: an interrupt would close the log, and a virtual thread could
       // wait for a carrier while it holds Ratis's locks.
@@ -171,12 +180,17 @@ public final class GroupClient {
         .thenApply(reply -> PeerReply.parseContent(ProposalReply.parser(), reply))
         .exceptionally(failure -> {
           logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, failure);
-          return failure.getCause() instanceof PeerClient.NotSentException ? RatisGroup.NOT_ACCEPTED : RatisGroup.UNKNOWN;
+          return failure.getCause() instanceof PeerClient.NotSentException
+              ? RatisGroup.NOT_ACCEPTED
+              : RatisGroup.UNKNOWN;
         });
   }
 
   private CompletableFuture<ProposalReply> proposeLocally(byte[] content) {
-    return consensus.findGroup(groupId).map(group -> group.propose(content)).orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED));
+    return consensus
+        .findGroup(groupId)
+        .map(group -> group.propose(content))
+        .orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED));
   }
 
   private boolean isReplaced(String leader) {
@@ -186,29 +200,56 @@ public final class GroupClient {
 
   /** Asks only the last known leader, which on a healthy site is a third of a full poll's calls. */
   private boolean isStillLeading() {
-    Optional<String> leader = confirmedLeader;
-    return leader.isPresent()
-        && new StatusPoll(consensus, groupId)
-            .pollUntil(
-                statuses -> leader.map(statuses::get).filter(MemberStatus::getLeading),
-                leader,
-                Deadline.after(Duration.ZERO))
-            .isPresent();
+    return confirmedLeader
+        .map(leader -> consensus.requestStatus(leader, groupId))
+        .flatMap(status -> limitFirstPeerWait(status).join())
+        .filter(MemberStatus::getLeading)
+        .isPresent();
+  }
+
+  private CompletableFuture<Optional<MemberStatus>> limitFirstPeerWait(
+      CompletableFuture<Optional<MemberStatus>> status) {
+    return consensus
+        .timeouts()
+        .completeAtDeadline(status.copy(), Deadline.after(FIRST_PEER_TIMEOUT), Optional.empty());
   }
 
   private Optional<String> findLeaderOfLocalMember() {
     return consensus.findGroup(groupId).flatMap(RatisGroup::findLeader);
   }
 
+  /** Asks the one peer whose status probably confirms a leader together with the local member's. */
+  private CompletableFuture<Optional<MemberStatus>> confirmWithOnePeer() {
+    MemberStatus own =
+        consensus
+            .findGroup(groupId)
+            .map(group -> group.getRoleStatus().build())
+            .orElse(MemberStatus.getDefaultInstance());
+    if (own.getLeader().isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    Optional<MemberStatus> soleMember = evaluateStatuses(Map.of(own.getNode(), own));
+    Optional<String> peer =
+        own.getLeader().equals(own.getNode()) ? fastestPeer : Optional.of(own.getLeader());
+    CompletableFuture<Optional<MemberStatus>> leader =
+        soleMember.isPresent() || peer.isEmpty()
+            ? completedFuture(soleMember)
+            : consensus
+                .requestStatus(peer.get(), groupId)
+                .thenApply(answer ->
+                    answer.flatMap(status ->
+                        evaluateStatuses(Map.of(own.getNode(), own, status.getNode(), status))));
+    return leader.thenApply(found -> found.isPresent() ? recordLeader(found) : found);
+  }
+
   @CanIgnoreReturnValue
   private Optional<MemberStatus> pollForLeader() {
-    Optional<String> firstChoice =
-        findLeaderOfLocalMember()
-            .flatMap(
-                leader -> leader.equals(consensus.nodeName()) ? fastestPeer : Optional.of(leader));
-    Optional<MemberStatus> leader =
+    return recordLeader(
         new StatusPoll(consensus, groupId)
-            .pollUntil(this::evaluateStatuses, firstChoice, Deadline.after(Duration.ofSeconds(1)));
+            .pollUntil(this::evaluateStatuses, Deadline.after(Duration.ofSeconds(1))));
+  }
+
+  private Optional<MemberStatus> recordLeader(Optional<MemberStatus> leader) {
     confirmedLeader = leader.map(MemberStatus::getNode);
     outageDeadline =
         leader.isPresent()

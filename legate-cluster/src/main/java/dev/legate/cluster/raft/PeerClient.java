@@ -1,34 +1,29 @@
 package dev.legate.cluster.raft;
 
-import java.net.SocketTimeoutException;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.concurrent.Deadline;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls other nodes' Raft ports over pooled connections, with one call at a time on each.
@@ -52,7 +47,8 @@ final class PeerClient implements AutoCloseable {
     }
   }
 
-  private record Call(Pool pool, PeerRequest request, BooleanSupplier overdue, CompletableFuture<byte[]> result) {}
+  private record Call(
+      Pool pool, PeerRequest request, BooleanSupplier overdue, CompletableFuture<byte[]> result) {}
 
   private final String site;
   private final SSLContext tls;
@@ -62,10 +58,14 @@ final class PeerClient implements AutoCloseable {
   private final Map<PeerConnection, Call> activeCalls = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  PeerClient(String site, SSLContext tls, Executor executor, Function<String, Optional<NodeAddress>> addresses) {
+  PeerClient(
+      String site,
+      SSLContext tls,
+      Executor executor,
+      Function<String, Optional<NodeAddress>> addresses) {
     this.site = site;
     this.tls = tls;
-this.executor = executor;
+    this.executor = executor;
     this.addresses = addresses;
   }
 
@@ -88,16 +88,23 @@ this.executor = executor;
    * Never blocks. The result fails with an {@link IOException} after {@code timeout}, or soon after
    * the non-blocking {@code abandoned} turns true.
    */
-  CompletableFuture<byte[]> startCall(String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned) {
+  CompletableFuture<byte[]> startCall(
+      String node, PeerRequest request, Duration timeout, BooleanSupplier abandoned) {
     Pool pool = pools.computeIfAbsent(node, Pool::new);
     if (!pool.permits.tryAcquire()) {
       return CompletableFuture.failedFuture(new NotSentException(node, "too many open calls"));
     }
     Deadline deadline = Deadline.after(timeout);
     Call call =
-        new Call(pool, request, () -> closed || deadline.isExpired() || abandoned.getAsBoolean(), new CompletableFuture<>());
+        new Call(
+            pool,
+            request,
+            () -> closed || deadline.isExpired() || abandoned.getAsBoolean(),
+            new CompletableFuture<>());
     PeerConnection connection =
-        request.content().size() <= PeerServer.MAX_NONBLOCKING_BYTES ? pool.pollIdleConnection(Duration.ZERO) : null;
+        request.content().size() <= PeerServer.MAX_NONBLOCKING_BYTES
+            ? pool.pollIdleConnection(Duration.ZERO)
+            : null;
     if (connection != null) {
       sendRequest(call, connection);
     } else {
@@ -141,7 +148,10 @@ this.executor = executor;
           call.pool().permits.release();
           call.result().complete(reply.content());
         } else {
-          failCall(call, new IOException(call.pool().node + " answered: " + new String(reply.content(), UTF_8)));
+          failCall(
+              call,
+              new IOException(
+                  call.pool().node + " answered: " + new String(reply.content(), UTF_8)));
         }
       }
     } catch (IOException e) {
@@ -245,8 +255,11 @@ this.executor = executor;
               NodeAddress address =
                   addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
               PeerConnection connection = PeerConnection.open(tls, site, address);
-Thread.ofPlatform().daemon().name("raft-replies").start(() -> receiveReplies(connection));
-releaseConnection(connection);
+              Thread.ofPlatform()
+                  .daemon()
+                  .name("raft-replies")
+                  .start(() -> receiveReplies(connection));
+              releaseConnection(connection);
               return true;
             });
         handshake = task;

@@ -1,7 +1,5 @@
 package dev.legate.cluster.raft;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.tls.NodeIdentity;
 import java.io.BufferedInputStream;

@@ -1,17 +1,20 @@
 package dev.legate.cluster.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import java.io.UncheckedIOException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.UncheckedIOException;
+
 /** The answer to a {@link PeerRequest}: the handler's result, or the message of its failure. */
 @SuppressWarnings("ArrayRecordComponent") // Replies are never compared, and a copy would be wasted.
 record PeerReply(boolean succeeded, byte[] content) {
   static PeerReply ofFailure(Throwable failure) {
-    return new PeerReply(/* succeeded= */ false, String.valueOf(failure.getMessage()).getBytes(UTF_8));
+    return new PeerReply(
+        /* succeeded= */ false, String.valueOf(failure.getMessage()).getBytes(UTF_8));
   }
 
   static PeerReply readFrom(DataInputStream input) throws IOException {

@@ -1,9 +1,6 @@
 package dev.legate.cluster.raft;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -19,7 +16,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -46,7 +45,7 @@ final class PeerServer implements AutoCloseable {
 
   interface Handler {
     /** The thread that completes the result also sends it. */
-CompletableFuture<byte[]> handle(String callerNode, PeerRequest request) throws IOException;
+    CompletableFuture<byte[]> handle(String callerNode, PeerRequest request) throws IOException;
   }
 
   private final String site;
@@ -60,7 +59,7 @@ CompletableFuture<byte[]> handle(String callerNode, PeerRequest request) throws 
     this.site = site;
     this.tls = tls;
     this.executor = executor;
-this.handler = handler;
+    this.handler = handler;
   }
 
   void start(InetSocketAddress address) throws IOException {
@@ -155,7 +154,8 @@ this.handler = handler;
         result
             .thenApply(content -> new PeerReply(/* succeeded= */ true, content))
             .exceptionally(failure -> {
-              logger.debug("{} failed: groupId={}", request.operation(), request.groupId(), failure);
+              logger.debug(
+                  "{} failed: groupId={}", request.operation(), request.groupId(), failure);
               return PeerReply.ofFailure(requireNonNull(failure.getCause()));
             })
             .thenAccept(reply -> {

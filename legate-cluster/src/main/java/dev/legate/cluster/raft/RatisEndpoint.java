@@ -1,23 +1,21 @@
 package dev.legate.cluster.raft;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.raft.PeerRequest.Operation;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -36,7 +34,10 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries one member's Raft messages in both directions, subject to its {@link RecoveryGuard}. */
 final class RatisEndpoint implements ServerFactory, RaftServerRpc {
@@ -66,9 +67,12 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
         AppendEntriesRequestProto.parseFrom(content.asReadOnlyByteBuffer());
     long termFloor = guard.findTermFloor().orElseThrow(this::createRecoveringException);
     if (request.getLeaderTerm() < termFloor) {
-      return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
-          .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-          .setTerm(termFloor).build().toByteArray());
+      return CompletableFuture.completedFuture(
+          AppendEntriesReplyProto.newBuilder()
+              .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+              .setTerm(termFloor)
+              .build()
+              .toByteArray());
     }
     leaderContact.recordRequest(request.getLeaderTerm());
     // Ratis acknowledges at once any entry that is already in its cache. So a repeated request
@@ -150,14 +154,17 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
 
   /** Must not block, because Ratis may hold its monitor. It only logs the reply. */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-    consensus.executor().execute(() -> {
-      try {
-        callPeer(request.getServerRequest(), Operation.START_ELECTION, request.toByteArray());
-      } catch (IOException e) {
-        logger.info("Shard {}: the successor starts no election: {}", groupId, e.toString());
-      }
-    });
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    consensus
+        .executor()
+        .execute(() -> {
+          try {
+            callPeer(request.getServerRequest(), Operation.START_ELECTION, request.toByteArray());
+          } catch (IOException e) {
+            logger.info("Shard {}: the successor starts no election: {}", groupId, e.toString());
+          }
+        });
     return StartLeaderElectionReplyProto.getDefaultInstance();
   }
 
@@ -221,7 +228,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
         throw new UncheckedIOException(e);
       }
     }
-    leaderContact.recordReply(request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
+    leaderContact.recordReply(
+        request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
     return reply.toByteArray();
   }
 

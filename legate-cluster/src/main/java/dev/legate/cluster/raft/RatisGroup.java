@@ -1,6 +1,5 @@
 package dev.legate.cluster.raft;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -140,13 +140,23 @@ final class RatisGroup implements ConsensusGroup {
 
   @Override
   public MemberStatus getStatus() throws IOException {
+    LogPosition lastEntry = getLastEntry();
+    var _ = guard.checkRecovered(lastEntry);
+    return getRoleStatus()
+        .setLastTerm(lastEntry.term())
+        .setLastIndex(lastEntry.index())
+        .setGenerations(consensus.generations().getGenerations(groupId))
+        .build();
+  }
+
+  /** Returns the part of the status that confirms a leader, without taking the lock of the log. */
+  MemberStatus.Builder getRoleStatus() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
     boolean leading = info.isLeader() && info.isLeaderReady();
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
     RaftConfiguration membership = division.getRaftConf();
-    LogPosition lastEntry = getLastEntry();
-    boolean recovered = guard.checkRecovered(lastEntry);
+    boolean recovered = guard.isRecovered();
     OptionalLong termFloor = guard.findTermFloor();
     long latestTerm = Math.max(info.getCurrentTerm(), termFloor.orElse(0));
     return MemberStatus.newBuilder()
@@ -162,14 +172,10 @@ final class RatisGroup implements ConsensusGroup {
         .setFlushIndex(division.getRaftLog().getFlushIndex())
         .setCommitIndex(commitIndex)
         .setAppliedIndex(stateMachine.getLastAppliedTermIndex().getIndex())
-        .setLastTerm(lastEntry.term())
-        .setLastIndex(lastEntry.index())
         .addAllMembers(RatisTypes.toNodeNames(membership.getCurrentPeers()))
         .addAllOldMembers(RatisTypes.toNodeNames(membership.getPreviousPeers()))
         .setMembershipCommitted(membership.getLogEntryIndex() <= commitIndex)
-        .setDraining(endpoint.isDraining())
-        .setGenerations(consensus.generations().getGenerations(groupId))
-        .build();
+        .setDraining(endpoint.isDraining());
   }
 
   @Override
@@ -297,15 +303,16 @@ final class RatisGroup implements ConsensusGroup {
     return stateMachine.findFailure().isPresent()
         ? UNKNOWN
         : ProposalReply.newBuilder()
-          .setOutcome(ProposalReply.Outcome.COMMITTED)
-          .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
-          .build();
+            .setOutcome(ProposalReply.Outcome.COMMITTED)
+            .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
+            .build();
   }
 
   private ProposalReply convertFailure(Throwable failure) {
     logger.debug("Shard {}: a proposal has no result", groupId, failure);
     // NotLeaderException is no proof, because a deposed leader fails appended entries with it too.
-    return failure instanceof LeaderNotReadyException || failure instanceof LeaderSteppingDownException
+    return failure instanceof LeaderNotReadyException
+            || failure instanceof LeaderSteppingDownException
         ? NOT_ACCEPTED
         : UNKNOWN;
   }
@@ -342,7 +349,6 @@ final class RatisGroup implements ConsensusGroup {
                   statuses.values().forEach(this::recordGenerations);
                   return guard.compareLogs(statuses) ? Optional.of(true) : Optional.empty();
                 },
-                Optional.empty(),
                 Deadline.after(COMPARISON_TIMEOUT));
     if (compared.isEmpty() && !Thread.currentThread().isInterrupted()) {
       logger.warn(

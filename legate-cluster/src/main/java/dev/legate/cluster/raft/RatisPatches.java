@@ -1,7 +1,7 @@
 package dev.legate.cluster.raft;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ForwardingExecutorService;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.reflect.Field;
 import java.util.concurrent.ExecutorService;
@@ -25,7 +25,11 @@ final class RatisPatches {
   static void patchMember(RaftServer.Division division, DivisionProperties timeouts) {
     replaceField(division, "divisionProperties", DivisionProperties.class, _ -> timeouts);
     // A follower then completes an append on the thread that flushed it.
-    replaceField(division, "serverExecutor", ExecutorService.class, _ -> MoreExecutors.newDirectExecutorService());
+    replaceField(
+        division,
+        "serverExecutor",
+        ExecutorService.class,
+        _ -> MoreExecutors.newDirectExecutorService());
     // It deposes a leader after a fixed pause, even if no follower has missed that leader.
     readField(division.getRaftServer(), "pauseMonitor", JvmPauseMonitor.class).stop();
     replaceField(

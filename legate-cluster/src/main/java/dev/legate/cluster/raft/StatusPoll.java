@@ -18,7 +18,6 @@ import java.util.function.Function;
  * Polls a group's members until their statuses, all taken after the poll began, decide a question.
  */
 final class StatusPoll {
-  /** How long the first choice may take before the others are asked, and between repetitions. */
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
 
   private record Answer(String node, Optional<MemberStatus> status) {}
@@ -37,23 +36,16 @@ final class StatusPoll {
     this.nodes = new HashSet<>(consensus.peers().listExpectedMembers(groupId));
   }
 
-  /**
-   * Returns the first result of {@code decide}, or empty after the deadline or an interrupt.
-   *
-   * @param firstChoice a node whose answer probably suffices together with the local status
-   */
+  /** Returns the first result of {@code decide}, or empty after the deadline or an interrupt. */
   <T> Optional<T> pollUntil(
-      Function<Map<String, MemberStatus>, Optional<T>> decide,
-      Optional<String> firstChoice,
-      Deadline deadline) {
-    Optional<String> onlyNode = firstChoice;
+      Function<Map<String, MemberStatus>, Optional<T>> decide, Deadline deadline) {
+
     try {
       do {
-        Optional<T> result = runRound(decide, onlyNode);
+        Optional<T> result = runRound(decide);
         if (result.isPresent()) {
           return result;
         }
-        onlyNode = Optional.empty();
       } while (!deadline.isExpired());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -61,8 +53,7 @@ final class StatusPoll {
     return Optional.empty();
   }
 
-  private <T> Optional<T> runRound(
-      Function<Map<String, MemberStatus>, Optional<T>> decide, Optional<String> onlyNode)
+  private <T> Optional<T> runRound(Function<Map<String, MemberStatus>, Optional<T>> decide)
       throws InterruptedException {
     if (consensus.findGroup(groupId).isPresent()) {
       consensus.tryFetchStatus(consensus.nodeName(), groupId).ifPresent(this::addStatus);
@@ -71,7 +62,7 @@ final class StatusPoll {
     if (result.isPresent()) {
       return result;
     }
-    onlyNode.map(Set::of).orElse(nodes).forEach(this::requestStatus);
+    nodes.forEach(this::requestStatus);
     Deadline roundEnd = Deadline.after(ROUND_INTERVAL);
     do {
       Answer answer = answers.poll(roundEnd.getRemaining().toNanos(), NANOSECONDS);
@@ -81,7 +72,7 @@ final class StatusPoll {
       pending.remove(answer.node());
       answer.status().ifPresent(this::addStatus);
       result = decide.apply(statuses);
-    } while (result.isEmpty() && onlyNode.isEmpty());
+    } while (result.isEmpty());
     return result;
   }
 

@@ -1,11 +1,9 @@
 package dev.legate.cluster.shard;
 
-import com.google.common.util.concurrent.UncheckedTimeoutException;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.UncheckedTimeoutException;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.BatchResult;
@@ -20,7 +18,7 @@ import dev.legate.core.proto.Refusal;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 
 /**
  * Turns this node's concurrent commands for one shard into few log entries. A command never waits
@@ -142,15 +141,19 @@ final class CommandBatcher {
     if (batch.isEmpty()) {
       return;
     }
-    CompletableFuture<?> commit = CompletableFuture.completedFuture(batch).thenCompose(_ -> commitBatch(lane, batch));
+    CompletableFuture<?> commit =
+        CompletableFuture.completedFuture(batch).thenCompose(_ -> commitBatch(lane, batch));
     // Continuing on this thread after an immediate result would recurse without a bound.
     Executor executor = commit.isDone() ? context.consensus().executor() : Runnable::run;
-    var _ = commit.whenCompleteAsync((_, failure) -> {
-      if (failure != null) {
-        batch.forEach(submission -> submission.results().completeExceptionally(failure));
-      }
-      commitNextBatch(lane);
-    }, executor);
+    var _ =
+        commit.whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                batch.forEach(submission -> submission.results().completeExceptionally(failure));
+              }
+              commitNextBatch(lane);
+            },
+            executor);
   }
 
   /** Returns an empty list after making the lane idle. */
@@ -168,22 +171,29 @@ final class CommandBatcher {
     Deadline deadline =
         batch.stream().map(Submission::deadline).max(Comparator.naturalOrder()).orElseThrow();
     Timer.Sample sample = Timer.start();
-    return client.propose(lane.encodeNextBatch(commands), deadline).thenAccept(reply -> {
-      sample.stop(commitTimer);
-      batchSizes.record(commands.size());
-      distributeResults(batch, commands.size(), reply);
-    });
+    return client
+        .propose(lane.encodeNextBatch(commands), deadline)
+        .thenAccept(reply -> {
+          sample.stop(commitTimer);
+          batchSizes.record(commands.size());
+          distributeResults(batch, commands.size(), reply);
+        });
   }
 
   private void distributeResults(List<Submission> batch, int commandCount, ProposalReply reply) {
     List<CommandResult> results =
         switch (reply.getOutcome()) {
           case COMMITTED -> parseResults(reply);
-          case NOT_ACCEPTED -> context.refuseAll(commandCount, context.createOutageRefusal(shardId));
-          case UNKNOWN, UNRECOGNIZED -> throw new UncheckedTimeoutException("No leader confirmed the batch");
+          case NOT_ACCEPTED ->
+              context.refuseAll(commandCount, context.createOutageRefusal(shardId));
+          case UNKNOWN, UNRECOGNIZED ->
+              throw new UncheckedTimeoutException("No leader confirmed the batch");
         };
     checkState(
-        results.size() == commandCount, "resultCount=%s, commandCount=%s", results.size(), commandCount);
+        results.size() == commandCount,
+        "resultCount=%s, commandCount=%s",
+        results.size(),
+        commandCount);
     int start = 0;
     for (Submission submission : batch) {
       int end = start + submission.commands().size();

@@ -1,6 +1,5 @@
 package dev.legate.cluster.raft;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +32,12 @@ class PeerTransportTest {
   void startEchoServer() throws IOException {
     authority = CertificateAuthority.create(directory.resolve("authority"));
     SSLContext tls = authority.issue("frankfurt", "a", directory.resolve("a")).createSslContext();
-    server = new PeerServer("frankfurt", tls, Thread::startVirtualThread, (_, request) -> CompletableFuture.completedFuture(request.content().toByteArray()));
+    server =
+        new PeerServer(
+            "frankfurt",
+            tls,
+            Thread::startVirtualThread,
+            (_, request) -> CompletableFuture.completedFuture(request.content().toByteArray()));
     server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   }
 
@@ -75,7 +80,9 @@ class PeerTransportTest {
     try (PeerClient client =
         new PeerClient(
             "frankfurt",
-            tls.createSslContext(), Thread::startVirtualThread, node -> Optional.of(new NodeAddress(node, "127.0.0.1", 1, server.getPort())))) {
+            tls.createSslContext(),
+            Thread::startVirtualThread,
+            node -> Optional.of(new NodeAddress(node, "127.0.0.1", 1, server.getPort())))) {
       client.start();
       return client.call(expectedNode, REQUEST, TIMEOUT);
     }

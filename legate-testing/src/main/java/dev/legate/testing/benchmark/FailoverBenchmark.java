@@ -1,12 +1,10 @@
 package dev.legate.testing.benchmark;
 
-import dev.legate.testing.benchmark.federation.TrackedBranch;
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.legate.cli.local.ManagedProcess;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -15,24 +13,29 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Measures how long pushes on two nodes stall while the third is killed, paused, stopped or wiped, and how
- * long that node takes to be ready again. Any failed push ends the run.
+ * Measures how long pushes on two nodes stall while the third is killed, paused, stopped or wiped,
+ * and how long that node takes to be ready again. Any failed push ends the run.
  */
-@Command(name = "failover", description = "Pushes while a node is killed, paused, stopped or wiped.")
+@Command(
+    name = "failover",
+    description = "Pushes while a node is killed, paused, stopped or wiped.")
 final class FailoverBenchmark implements Callable<Integer> {
   private static final int PROJECT_COUNT = 6;
 
   private static final int LARGE_PUSH_MEGABYTES = 16;
 
-  enum Fault { KILL, PAUSE, STOP, WIPE }
+  enum Fault {
+    KILL,
+    PAUSE,
+    STOP,
+    WIPE
+  }
 
   @Option(names = "--faults", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
   private List<Fault> faults = List.of(Fault.values());
@@ -59,7 +62,8 @@ final class FailoverBenchmark implements Callable<Integer> {
           Stream.generate(() -> cluster.createProject(user)).limit(PROJECT_COUNT).toList();
       for (int index = 0; index < megabytes / LARGE_PUSH_MEGABYTES; index++) {
         new TrackedBranch(user, projects.get(index % PROJECT_COUNT), "bangalore/large-" + index)
-            .tryPush(cluster.replica(), LARGE_PUSH_MEGABYTES << 20).requireAcknowledged();
+            .tryPush(cluster.replica(), LARGE_PUSH_MEGABYTES << 20)
+            .requireAcknowledged();
       }
       cluster.awaitConvergence();
       System.out.println(
@@ -74,11 +78,7 @@ final class FailoverBenchmark implements Callable<Integer> {
   }
 
   private static void runRound(
-      TestCluster cluster,
-      TestNode victim,
-      Fault fault,
-      TestUser user,
-      List<TestProject> projects)
+      TestCluster cluster, TestNode victim, Fault fault, TestUser user, List<TestProject> projects)
       throws IOException {
     List<TestNode> survivors =
         cluster.replica().nodes().stream().filter(node -> !node.equals(victim)).toList();
@@ -90,11 +90,11 @@ final class FailoverBenchmark implements Callable<Integer> {
       Duration before = pushes.takeSlowestDuration();
 
       switch (fault) {
-case KILL -> cluster.process(victim).kill();
-case PAUSE -> cluster.process(victim).pause();
-case STOP -> cluster.process(victim).stop();
-case WIPE -> cluster.wipeNode(victim);
-}
+        case KILL -> cluster.process(victim).kill();
+        case PAUSE -> cluster.process(victim).pause();
+        case STOP -> cluster.process(victim).stop();
+        case WIPE -> cluster.wipeNode(victim);
+      }
       continueFor(pushes, Duration.ofSeconds(4));
       Duration during = pushes.takeSlowestDuration();
 
@@ -107,18 +107,22 @@ case WIPE -> cluster.wipeNode(victim);
       restart.stop();
       continueFor(pushes, Duration.ofSeconds(1));
       Duration rejoining = pushes.takeSlowestDuration();
-continueUntilLeading(pushes, cluster, victim);
-System.out.printf("%-5s %9d %26d %7d %10d %8d %17d%n", fault,
+      continueUntilLeading(pushes, cluster, victim);
+      System.out.printf(
+          "%-5s %9d %26d %7d %10d %8d %17d%n",
+          fault,
           pushes.getPushCount() * 1000 / round.elapsed().toMillis(),
           before.toMillis(),
-          during.toMillis(), rejoining.toMillis(),
+          during.toMillis(),
+          rejoining.toMillis(),
           pushes.takeSlowestDuration().toMillis(),
           restart.elapsed().toMillis());
       pushes.stopAndVerify(cluster.replica().nodes());
     }
   }
 
-  private static void continueUntilLeading(ContinuousPushes pushes, TestCluster cluster, TestNode node) {
+  private static void continueUntilLeading(
+      ContinuousPushes pushes, TestCluster cluster, TestNode node) {
     while (!leadsProjectShard(cluster, node)) {
       continueFor(pushes, Duration.ofSeconds(1));
     }
