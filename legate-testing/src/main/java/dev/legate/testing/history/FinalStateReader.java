@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.LocalFiles;
@@ -22,12 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
 /** Reads every project from every node, and checks that each node can serve all of its objects. */
 final class FinalStateReader {
+  private static final int MAX_CONCURRENCY = 6;
   private static final Pattern REVISION_REF = Pattern.compile("refs/changes/\\d+/(\\d+)/\\d+");
 
   private final SetMultimap<String, String> pushedRefsByProject = TreeMultimap.create();
@@ -49,19 +52,15 @@ final class FinalStateReader {
   }
 
   List<ProjectState> readStates() {
-    List<TestNode> nodes = workspace.membership().listAllMembers();
-    return nodes.stream()
-        .gather(Gatherers.mapConcurrent(nodes.size(), this::readNode))
+    return mapConcurrently(workspace.membership().listAllMembers(), this::readNode).stream()
         .flatMap(List::stream)
         .toList();
   }
 
   private List<ProjectState> readNode(TestNode node) {
-    return node.api(workspace.author())
-        .getAllPages("/api/v3/user/repos")
-        .valueStream()
-        .map(repository -> readProject(node, repository))
-        .toList();
+    return mapConcurrently(
+        node.api(workspace.author()).getAllPages("/api/v3/user/repos"),
+        repository -> readProject(node, repository));
   }
 
   private ProjectState readProject(TestNode node, JsonNode repository) {
@@ -123,7 +122,7 @@ final class FinalStateReader {
   }
 
   private Set<String> cloneAndListMergedCommits(TestNode node, TestProject project) {
-    StockGit git = StockGit.inDirectory(cloneDirectory.resolve(node.name()));
+    StockGit git = StockGit.inDirectory(cloneDirectory.resolve(node.name() + "-" + project.name()));
     String url = node.remoteUrl(workspace.author(), project);
     ProcessResult result = git.tryRun("clone", "--mirror", url, ".");
     result = result.isSuccessful() ? git.tryRun("fsck", "--strict") : result;
@@ -140,5 +139,11 @@ final class FinalStateReader {
     }
     LocalFiles.deleteRecursively(git.directory());
     return result.stdout().lines().collect(toSet());
+  }
+
+  private static <T, R> List<R> mapConcurrently(Iterable<T> elements, Function<T, R> function) {
+    return Streams.stream(elements)
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENCY, function))
+        .toList();
   }
 }
