@@ -24,8 +24,6 @@ import java.util.List;
  * RefusedException} to discard all of them.
  */
 public final class CommandContext {
-  /** The version of the stored and wire formats that this release writes. */
-  public static final int FORMAT_VERSION = 1;
 
   private final Command command;
   private final int shardId;
@@ -41,7 +39,7 @@ public final class CommandContext {
     this.result = CommandResult.newBuilder().setSite(site);
     this.record =
         ProjectRecord.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(FormatVersion.of(command))
             .setProjectId(command.getProjectId())
             .setOrigin(site)
             .setSequence(head.getSequence() + 1)
@@ -86,6 +84,11 @@ public final class CommandContext {
 
   public long timeMillis() {
     return record.getTimeMillis();
+  }
+
+  /** A rule that was added in a later format version must not apply to this command. */
+  public int formatVersion() {
+    return record.getFormatVersion();
   }
 
   public long logicalTime() {

@@ -125,12 +125,13 @@ public final class ShardStateMachine {
     if (receiver.isDuplicate()) {
       return accept(List.of(), false);
     }
-    receiver.requireApplicable();
+    receiver.requireApplicable(FormatVersion.of(command));
     requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
     ProjectRecord record = receiver.record();
     Command.Builder response =
         Command.newBuilder()
             .setProjectId(command.getProjectId())
+            .setFormatVersion(command.getFormatVersion())
             .setTimeMillis(Math.max(command.getTimeMillis(), record.getTimeMillis()));
     if (receiver.isFromRetiredSite()) {
       return runHandler(
@@ -156,6 +157,7 @@ public final class ShardStateMachine {
     Command response =
         Command.newBuilder()
             .setProjectId(command.getProjectId())
+            .setFormatVersion(command.getFormatVersion())
             .setTimeMillis(command.getTimeMillis())
             .build();
     List<LoggedRecord> records = new ArrayList<>(outcome.records());

@@ -99,6 +99,7 @@ public final class TestSite {
                     .setProjectId(PROJECT_ID)
                     .setTimeMillis(timeMillis)
                     .setIncarnation(incarnation)
+                    .setFormatVersion(FormatVersion.CURRENT)
                     .build());
     buffer.writeTo(store);
     return outcome.result();

@@ -3,6 +3,7 @@ package dev.legate.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import dev.legate.core.FormatVersion;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.ingest.HeapBudget;
@@ -17,8 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** All persistent state of one node, except its Raft logs. */
 public final class NodeStore implements AutoCloseable {
-  /** Covers the keys and values of the database, the files and the snapshot stream. */
-  static final int FORMAT_VERSION = 1;
 
   private static final String DATABASE_DIRECTORY = "database";
   private static final Duration HEAP_BUDGET_TIMEOUT = Duration.ofMinutes(2);
@@ -110,15 +109,17 @@ public final class NodeStore implements AutoCloseable {
 
   private static void requireKnownFormat(Database database, Path root) throws IOException {
     byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
-    if (stored == null) {
+    if (stored == null || Ints.fromByteArray(stored) < FormatVersion.CURRENT) {
       try (Database.Batch batch = database.newBatch()) {
-        batch.newWriter(Keyspace.NODE).put(FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
+        batch
+            .newWriter(Keyspace.NODE)
+            .put(FORMAT_VERSION_KEY, Ints.toByteArray(FormatVersion.CURRENT));
         batch.write();
       }
-    } else if (Ints.fromByteArray(stored) > FORMAT_VERSION) {
+    } else if (Ints.fromByteArray(stored) > FormatVersion.CURRENT) {
       throw new IOException(
           "%s has format version %d, and this release reads up to version %d; upgrade Legate"
-              .formatted(root, Ints.fromByteArray(stored), FORMAT_VERSION));
+              .formatted(root, Ints.fromByteArray(stored), FormatVersion.CURRENT));
     }
     database.sync();
   }

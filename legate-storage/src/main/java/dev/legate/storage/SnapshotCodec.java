@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.Keyspace;
@@ -35,7 +36,7 @@ final class SnapshotCodec {
       throws IOException {
     var output = new BufferedOutputStream(target, BUFFER_BYTES);
     SnapshotFrame.newBuilder()
-        .setFormatVersion(NodeStore.FORMAT_VERSION)
+        .setFormatVersion(FormatVersion.CURRENT)
         .build()
         .writeDelimitedTo(output);
     writeEntries(
@@ -62,7 +63,7 @@ final class SnapshotCodec {
       throws IOException {
     var input = new BufferedInputStream(source, BUFFER_BYTES);
     int formatVersion = readFrame(input).getFormatVersion();
-    if (formatVersion != NodeStore.FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FormatVersion.CURRENT) {
       throw new IOException("Unsupported snapshot: formatVersion=" + formatVersion);
     }
     try (Database.Batch batch = shard.getResources().database().newBatch()) {

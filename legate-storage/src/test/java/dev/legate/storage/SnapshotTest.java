@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.Keyspace;
@@ -153,11 +154,14 @@ class SnapshotTest extends StoreFixture {
   @Test
   void refusesNewerFormat() {
     try (Database.Batch batch = node.shard.getResources().database().newBatch()) {
-      batch.newWriter(Keyspace.NODE).put("format-version".getBytes(UTF_8), Ints.toByteArray(2));
+      batch
+          .newWriter(Keyspace.NODE)
+          .put("format-version".getBytes(UTF_8), Ints.toByteArray(FormatVersion.CURRENT + 1));
       batch.write();
     }
     node.close();
 
-    assertThatThrownBy(() -> new TestNode(node.directory)).hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> new TestNode(node.directory))
+        .hasMessageContaining("format version " + (FormatVersion.CURRENT + 1));
   }
 }

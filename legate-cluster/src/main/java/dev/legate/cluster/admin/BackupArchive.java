@@ -2,6 +2,7 @@ package dev.legate.cluster.admin;
 
 import com.google.common.io.ByteStreams;
 import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.core.FormatVersion;
 import dev.legate.storage.ShardStore;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -17,7 +18,7 @@ import java.util.zip.ZipFile;
 
 /** A ZIP file with one snapshot for each shard of a site, and a manifest. */
 public final class BackupArchive implements Closeable {
-  static final int FORMAT_VERSION = 1;
+
   static final String MANIFEST_ENTRY = "manifest";
 
   private final ZipFile zip;
@@ -33,10 +34,10 @@ public final class BackupArchive implements Closeable {
       verifyChecksum(entry);
     }
     manifest = BackupManifest.parseFrom(zip.getInputStream(manifestEntry));
-    if (manifest.getFormatVersion() != FORMAT_VERSION) {
+    if (manifest.getFormatVersion() > FormatVersion.CURRENT) {
       throw new ZipException(
-          "its format version is %d, and this release reads version %d"
-              .formatted(manifest.getFormatVersion(), FORMAT_VERSION));
+          "its format version is %d, and this release reads up to version %d"
+              .formatted(manifest.getFormatVersion(), FormatVersion.CURRENT));
     }
   }
 

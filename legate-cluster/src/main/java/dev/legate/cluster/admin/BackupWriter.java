@@ -6,6 +6,7 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.core.FormatVersion;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +31,7 @@ public final class BackupWriter {
   public void writeTo(OutputStream output) throws IOException {
     BackupManifest manifest =
         BackupManifest.newBuilder()
-            .setFormatVersion(BackupArchive.FORMAT_VERSION)
+            .setFormatVersion(FormatVersion.CURRENT)
             .setSite(context.settings().site())
             .setStartedAtMillis(System.currentTimeMillis())
             .setBackupId(GroupDirectory.generateLineage())

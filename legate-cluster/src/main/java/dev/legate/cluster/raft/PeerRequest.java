@@ -1,12 +1,19 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.core.FormatVersion;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One request on the Raft port. The frame is the operation, the group ID, a length and content. */
+/**
+ * One request on the Raft port. The frame is the format version, the operation, the group ID, a
+ * length and content.
+ */
 record PeerRequest(Operation operation, int groupId, ByteString content) {
   /** The codes are part of the wire format. */
   enum Operation {
@@ -33,6 +40,8 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
     }
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(PeerRequest.class);
+  private static final RateLimiter MISMATCH_LOG_LIMITER = RateLimiter.create(0.1);
   private static final int MAX_CONTENT_BYTES = 64 << 20;
 
   PeerRequest(Operation operation, int groupId) {
@@ -45,6 +54,17 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
   }
 
   static PeerRequest readFrom(DataInputStream input) throws IOException {
+    // The version is negated, because a frame of version 1 starts with its positive operation code.
+    int formatVersion = Math.max(1, -input.readByte());
+    if (formatVersion != FormatVersion.CURRENT) {
+      String message =
+          "Refusing a node with format version %d, because this node has version %d; upgrade all nodes of the site"
+              .formatted(formatVersion, FormatVersion.CURRENT);
+      if (MISMATCH_LOG_LIMITER.tryAcquire()) {
+        logger.error(message);
+      }
+      throw new IOException(message);
+    }
     return new PeerRequest(
         Operation.fromCode(input.readByte()), input.readInt(), readContent(input));
   }
@@ -60,6 +80,7 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
   }
 
   void writeTo(DataOutputStream output) throws IOException {
+    output.writeByte(-FormatVersion.CURRENT);
     output.writeByte(operation.code);
     output.writeInt(groupId);
     output.writeInt(content.size());

@@ -1,6 +1,7 @@
 package dev.legate.cluster.rpc;
 
 import com.google.protobuf.Message;
+import dev.legate.core.FormatVersion;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
 
@@ -12,6 +13,9 @@ public record RpcMethod<Q extends Message, R extends Message>(
     MethodDescriptor<Q, R> descriptor, boolean otherSitesAllowed) {
   /** The largest message that a node accepts. */
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
+
+  /** Hides a site's internal methods from its nodes of another format version, and theirs too. */
+  private static final String VERSION_SUFFIX = "V" + FormatVersion.CURRENT;
 
   /** Declares a method with one request and one response. {@code name} is "Service/Method". */
   public static <Q extends Message, R extends Message> RpcMethod<Q, R> unary(
@@ -27,7 +31,8 @@ public record RpcMethod<Q extends Message, R extends Message>(
   }
 
   public RpcMethod<Q, R> allowOtherSites() {
-    return new RpcMethod<>(descriptor, true);
+    String unversionedName = name().substring(0, name().length() - VERSION_SUFFIX.length());
+    return new RpcMethod<>(descriptor.toBuilder().setFullMethodName(unversionedName).build(), true);
   }
 
   public String name() {
@@ -40,7 +45,7 @@ public record RpcMethod<Q extends Message, R extends Message>(
         MethodDescriptor.newBuilder(
                 ProtoUtils.marshaller(defaultRequest), ProtoUtils.marshaller(defaultResponse))
             .setType(type)
-            .setFullMethodName(name)
+            .setFullMethodName(name + VERSION_SUFFIX)
             .build(),
         false);
   }

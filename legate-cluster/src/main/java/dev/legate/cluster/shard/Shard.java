@@ -8,6 +8,7 @@ import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.topology.Placements;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -51,7 +52,10 @@ public final class Shard {
 
   /** Commits {@code commands} in order. */
   public List<CommandResult> submit(List<Command> commands) {
-    return batcher.submit(commands);
+    return batcher.submit(
+        commands.stream()
+            .map(command -> command.toBuilder().setFormatVersion(FormatVersion.CURRENT).build())
+            .toList());
   }
 
   public void replicateFiles(long projectId, ObjectPayload payload) {

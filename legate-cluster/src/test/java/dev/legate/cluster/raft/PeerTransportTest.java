@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.tls.CertificateAuthority;
 import dev.legate.cluster.tls.TlsFiles;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,6 +51,15 @@ class PeerTransportTest {
   @Test
   void answersNodeOfSameSite() throws IOException {
     assertThat(callServer(authority, "frankfurt", "a")).containsExactly(42);
+  }
+
+  @Test
+  void rejectsFrameOfFormatVersion1() {
+    byte[] statusRequest = {5, 0, 0, 0, 1, 0, 0, 0, 0};
+
+    assertThatThrownBy(() ->
+            PeerRequest.readFrom(new DataInputStream(new ByteArrayInputStream(statusRequest))))
+        .hasMessageContaining("format version 1");
   }
 
   @Test

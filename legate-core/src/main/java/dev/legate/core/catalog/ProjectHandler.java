@@ -41,7 +41,10 @@ final class ProjectHandler {
     Project previous = catalog.requireProject(update.getId());
     Project.Builder project = previous.toBuilder();
     if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
-      project.setOwnerId(update.getOwnerId()).setTransferVersion(catalog.getVersion() + 1);
+      project.setOwnerId(update.getOwnerId());
+      if (transaction.context().formatVersion() >= 2) {
+        project.setTransferVersion(catalog.getVersion() + 1);
+      }
       removeTeamGrants(previous);
       grantAdminToActor(previous.getId(), update.getOwnerId());
     }

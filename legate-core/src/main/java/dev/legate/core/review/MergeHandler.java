@@ -42,11 +42,13 @@ final class MergeHandler {
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getNewTargetId());
     writer.commit();
-    BranchReviews.advance(
-        context,
-        review.getTargetBranch(),
-        merge.getNewTargetId(),
-        ReviewUpload.getDefaultInstance());
+    if (context.formatVersion() >= 2) {
+      BranchReviews.advance(
+          context,
+          review.getTargetBranch(),
+          merge.getNewTargetId(),
+          ReviewUpload.getDefaultInstance());
+    }
     if (merge.getDeleteSourceBranch() && isSourceDeletable(view, review)) {
       Refs.update(context, Reviews.getSourceRef(review), Reviews.getHeadId(review), "");
       BranchReviews.detachAll(context, review.getSourceBranch());

@@ -49,7 +49,7 @@ public final class EarlyRecords {
       if (!RecordReceiver.isAuthorizedSender(view, sender, record)
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
-          || record.getFormatVersion() > CommandContext.FORMAT_VERSION) {
+          || record.getFormatVersion() > context.formatVersion()) {
         throw new RefusedException(
             Code.STREAM_GAP,
             "record %d of %s must arrive in its stream"

@@ -64,13 +64,13 @@ public final class RecordReceiver {
   }
 
   /** Refuses a record that cannot be applied yet, and faults on one that never can. */
-  public void requireApplicable() {
+  public void requireApplicable(int formatVersion) {
     String origin = record.getOrigin();
-    if (record.getFormatVersion() > CommandContext.FORMAT_VERSION) {
+    if (record.getFormatVersion() > formatVersion) {
       throw new RefusedException(
           Code.UNAVAILABLE,
           "the record has format version %d; upgrade %s, which reads up to %d"
-              .formatted(record.getFormatVersion(), view.site(), CommandContext.FORMAT_VERSION));
+              .formatted(record.getFormatVersion(), view.site(), formatVersion));
     }
     checkInvariant(
         record.getProjectId() == view.projectId(),

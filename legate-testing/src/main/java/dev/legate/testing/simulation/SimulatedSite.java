@@ -3,6 +3,7 @@ package dev.legate.testing.simulation;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.Outcome;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
@@ -68,7 +69,12 @@ final class SimulatedSite {
     WriteBuffer buffer = new WriteBuffer(store);
     Outcome outcome =
         stateMachine.apply(
-            buffer, command.setProjectId(PROJECT_ID).setIncarnation(incarnation).build());
+            buffer,
+            command
+                .setProjectId(PROJECT_ID)
+                .setFormatVersion(FormatVersion.CURRENT)
+                .setIncarnation(incarnation)
+                .build());
     if (storeShared && !buffer.isEmpty()) {
       store = store.copy();
       storeShared = false;
