@@ -1,5 +1,7 @@
 package dev.legate.testing.benchmark;
 
+import dev.legate.cli.local.Polling;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
@@ -36,7 +38,6 @@ import picocli.CommandLine.Option;
 public final class ScaleOutBenchmark implements Callable<Integer> {
   private static final int USER_COUNT = 100;
   private static final int MONOREPO_FILE_COUNT = 1000;
-  private static final int WARM_UP_CLIENTS_PER_NODE = 2;
   private static final int CREATOR_COUNT = 256;
   private static final int PROJECTS_PER_REPORT = 20_000;
 
@@ -67,7 +68,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--clients",
-      description = "Concurrent pushers when measuring throughput; 0 skips that.")
+      description = "Concurrent pushers when measuring throughput.")
   private int clientCount = 128;
 
   @Option(
@@ -91,6 +92,11 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   public Integer call() {
     ClusterClient cluster = new ClusterClient(ClusterDescriptor.read(descriptorFile));
     cluster.nodes().forEach(cluster::awaitReady);
+    checkState(
+        Polling.waitUntil(
+            ClusterClient.TIMEOUT, () -> cluster.primary().anonymousApi().isAvailable("/readyz")),
+        "The load balancer at %s has no ready node",
+        cluster.primary().url());
     List<TestUser> users = Parallel.map(USER_COUNT, _ -> cluster.createUser("developer"));
     Map<Routing, Dataset> datasets = createDatasets(cluster, users);
     datasets.forEach((routing, dataset) -> warmUp(cluster, routing, dataset));
@@ -130,15 +136,14 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   private void warmUp(ClusterClient cluster, Routing routing, Dataset dataset) {
     Deadline end = Deadline.after(warmUpTime.dividedBy(routings.size()));
     while (!end.isExpired()) {
-      // Saturated nodes would leave the JIT compiler no processor.
       measureThroughput(
           cluster,
           routing + " warm-up",
-          WARM_UP_CLIENTS_PER_NODE * cluster.sites().getLast().nodes().size(),
+          clientCount,
           () -> {
             drawUniformly(dataset).pushCommit(0);
             if (rate > 0) {
-              dataset.drawProject().fetchCommit();
+              drawUniformly(dataset).fetchCommit();
             }
           });
     }
@@ -148,7 +153,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     for (int round = 0; round < roundCount && rate > 0; round++) {
       datasets.forEach((routing, dataset) -> measureLatency(cluster, routing, dataset));
     }
-    for (int round = 0; round < roundCount && clientCount > 0; round++) {
+    for (int round = 0; round < roundCount; round++) {
       datasets.forEach((routing, dataset) -> {
         measureThroughput(
             cluster, routing + " uniform", clientCount, () -> drawUniformly(dataset).pushCommit(0));
