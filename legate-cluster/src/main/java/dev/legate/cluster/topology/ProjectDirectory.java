@@ -1,5 +1,11 @@
 package dev.legate.cluster.topology;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.LongStream;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import dev.legate.core.proto.Command;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultiset;
@@ -76,6 +82,32 @@ public final class ProjectDirectory {
     return counts;
   }
 
+  /** Assigns those of {@code projectIds} that have no shard. A conflict leaves some without. */
+  void assignAll(LongStream projectIds) {
+    List<Integer> candidates =
+        new ArrayList<>(Placements.listProjectShards(SiteTopology.read(localCatalog)));
+    List<String> keys =
+        projectIds
+            .mapToObj(id -> KEY_PREFIX + id)
+            .filter(key -> findShardId(localCatalog, key).isEmpty())
+            .toList();
+    if (keys.isEmpty() || candidates.isEmpty()) {
+      return;
+    }
+    List<Command> commands = new ArrayList<>();
+    for (List<String> round : Lists.partition(keys, candidates.size())) {
+      // Other entities take IDs too, so a fixed order could give some shards no projects.
+      Collections.shuffle(candidates);
+      Command.Builder command = Command.newBuilder();
+      Streams.forEachPair(
+          round.stream(),
+          candidates.stream(),
+          (key, shardId) -> command.mergeFrom(createAssignment(key, shardId)));
+      commands.add(command.build());
+    }
+    var _ = cluster.submitAll(commands);
+  }
+
   private int assignShard(String key) {
     List<Integer> candidates = Placements.listProjectShards(SiteTopology.read(cluster.catalog()));
     if (candidates.isEmpty()) {
@@ -84,10 +116,7 @@ public final class ProjectDirectory {
     int choice = candidates.get(Math.floorMod(nextChoice.getAndIncrement(), candidates.size()));
     CommandResult result;
     try {
-      result =
-          cluster.submit(
-              SiteTopology.createCompareAndSet(
-                  key, ByteString.EMPTY, ByteString.copyFromUtf8(Integer.toString(choice))));
+      result = cluster.submit(createAssignment(key, choice));
     } catch (OutcomeUnknownException e) {
       // The caller's own request has not been sent, so its outcome is known.
       throw new RefusedException(
@@ -96,6 +125,11 @@ public final class ProjectDirectory {
     // A conflict means that another node assigned a shard first.
     return findShardId(cluster.syncCatalog(), key)
         .orElseThrow(() -> new RefusedException(result.getRefusal()));
+  }
+
+  private static Command createAssignment(String key, int shardId) {
+    return SiteTopology.createCompareAndSet(
+        key, ByteString.EMPTY, ByteString.copyFromUtf8(Integer.toString(shardId)));
   }
 
   private static Optional<Integer> findShardId(ProjectView catalog, String key) {

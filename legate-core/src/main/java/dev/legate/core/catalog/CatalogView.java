@@ -205,6 +205,11 @@ public final class CatalogView {
         CatalogTables.PROJECTS, Key.of(afterId + 1), Key.EMPTY, project -> Key.of(project.getId()));
   }
 
+  /** Returns the ID of the newest project, or 0. */
+  public long getLastProjectId() {
+    return tables.findFirst(CatalogTables.PROJECTS, Key.EMPTY, ScanOrder.DESCENDING).map(Project::getId).orElse(0L);
+  }
+
   public Stream<Project> streamProjects() {
     return streamByName(CatalogTables.PROJECTS_BY_NAME, Key.EMPTY);
   }
