@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
@@ -12,6 +13,10 @@ import java.util.function.Supplier;
 
 /** Applies the metadata shard's committed entries on a node that is not one of its voters. */
 final class CatalogFollower {
+  /** Under sustained writes each read then carries many entries. A short burst is not delayed. */
+  private static final int MAX_READS_PER_SECOND = 25;
+
+  private final RateLimiter readLimiter = RateLimiter.create(MAX_READS_PER_SECOND);
   private final NodeContext context;
   private final ShardDownloads downloads;
   private final ShardApplier applier;
@@ -33,6 +38,7 @@ final class CatalogFollower {
   boolean advance() throws IOException {
     if (busy) {
       busy = false;
+      readLimiter.acquire();
       // While entries keep coming, all voters share the work, and nobody is asked who leads.
       List<String> voters =
           context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID).getMembersList();
