@@ -1,5 +1,7 @@
 package dev.legate.cluster;
 
+import java.util.ArrayList;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +55,32 @@ class MembershipTest {
       site.stop("a");
 
       assertProjectsReadable(site, "e");
+    }
+  }
+
+  @Test
+  void addedNodesTakeOverExistingProjects() throws IOException {
+    try (TestSite site = TestSite.create(directory, ClusterConfig.defaults(), 2, "a", "b", "c")) {
+      site.getNode("a")
+          .submitAll(
+              LongStream.rangeClosed(1, 40)
+                  .mapToObj(id -> TestSite.createWrite(id, "key", "value-" + id))
+                  .toList())
+          .forEach(result -> assertThat(result.hasRefusal()).isFalse());
+      List<NodeAddress> addresses = new ArrayList<>();
+      for (String node : List.of("d", "e", "f")) {
+        addresses.add(site.configureSpareNode(node));
+        site.start(node);
+      }
+
+      addresses.forEach(site.getNode("a").administration()::addNode);
+
+      TestSite.waitUntil(() ->
+          site.getNode("a").administration().describeNodes().stream()
+              .allMatch(node ->
+                  node.movingShards().isEmpty()
+                      && node.shards().contains(1) != node.shards().contains(2)));
+      assertProjectsReadable(site, "f");
     }
   }
 
