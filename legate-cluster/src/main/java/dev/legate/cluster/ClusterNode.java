@@ -1,6 +1,5 @@
 package dev.legate.cluster;
 
-import dev.legate.cluster.topology.ShardPreassigner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -30,6 +29,7 @@ import dev.legate.cluster.shard.TransferService;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.ProjectDirectory;
+import dev.legate.cluster.topology.ShardPreassigner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.topology.TopologyController;
 import dev.legate.core.ProjectView;
@@ -105,7 +105,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                 catalog::sync),
             new PeriodicTask("replica-placement", Duration.ofMillis(100), shards::reconcile),
             new PeriodicTask("topology-controller", Duration.ofMillis(200), controller::advance),
-            new PeriodicTask("shard-preassignment", ShardPreassigner.INTERVAL, new ShardPreassigner(this, projectDirectory)::assignNextIds),
+            new PeriodicTask(
+                "shard-preassignment",
+                ShardPreassigner.INTERVAL,
+                new ShardPreassigner(this, projectDirectory)::assignNextIds),
             new PeriodicTask("leader-duties", Duration.ofMillis(250), leaderDuties::advance),
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),

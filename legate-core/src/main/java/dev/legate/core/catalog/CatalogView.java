@@ -207,7 +207,10 @@ public final class CatalogView {
 
   /** Returns the ID of the newest project, or 0. */
   public long getLastProjectId() {
-    return tables.findFirst(CatalogTables.PROJECTS, Key.EMPTY, ScanOrder.DESCENDING).map(Project::getId).orElse(0L);
+    return tables
+        .findFirst(CatalogTables.PROJECTS, Key.EMPTY, ScanOrder.DESCENDING)
+        .map(Project::getId)
+        .orElse(0L);
   }
 
   public Stream<Project> streamProjects() {

@@ -58,8 +58,11 @@ public final class ProjectService {
             requestId);
     try {
       federation.initializeProject(id);
-      ProjectAccess access =
-          new ProjectAccess(catalog.syncView().requireProject(id), caller, Permission.ADMIN);
+      Project project =
+          catalog
+              .findInSite(view -> view.findProject(id))
+              .orElseGet(() -> catalog.view().requireProject(id));
+      ProjectAccess access = new ProjectAccess(project, caller, Permission.ADMIN);
       protectDefaultBranch(access, requestId);
       return access;
     } catch (RefusedException e) {
@@ -198,16 +201,19 @@ public final class ProjectService {
 
   private Account requireCreationRight(Principal caller, String ownerLogin) {
     caller.requireScope(TokenScope.REPO);
-    CatalogView view = catalog.syncView();
-    Account owner = view.requireAccount(ownerLogin);
-    if (owner.getId() != caller.id()
-        && !caller.isSiteAdmin()
-        && view.findMembership(caller.id(), owner.getId(), 0).isEmpty()) {
-      throw new RefusedException(
-          Code.FORBIDDEN,
-          "%s cannot create projects for %s".formatted(caller.login(), owner.getLogin()));
-    }
-    return owner;
+    return catalog
+        .findInSite(view ->
+            view.findAccount(ownerLogin)
+                .filter(owner ->
+                    owner.getId() == caller.id()
+                        || caller.isSiteAdmin()
+                        || view.findMembership(caller.id(), owner.getId(), 0).isPresent()))
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.FORBIDDEN,
+                "%s cannot create projects for %s"
+                    .formatted(
+                        caller.login(), catalog.view().requireAccount(ownerLogin).getLogin())));
   }
 
   private void checkBranchName(String branch) {

@@ -1,12 +1,12 @@
 package dev.legate.testing.benchmark;
 
-import dev.legate.cli.local.Polling;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import dev.legate.cli.local.ClusterDescriptor;
+import dev.legate.cli.local.Polling;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
@@ -66,9 +66,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       description = "Projects of one commit to add before the measurements are repeated.")
   private int idleProjectCount;
 
-  @Option(
-      names = "--clients",
-      description = "Concurrent pushers when measuring throughput.")
+  @Option(names = "--clients", description = "Concurrent pushers when measuring throughput.")
   private int clientCount = 128;
 
   @Option(
