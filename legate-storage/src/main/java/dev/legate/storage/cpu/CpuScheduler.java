@@ -39,6 +39,9 @@ public final class CpuScheduler {
   /** Virtual threads have no CPU clock. Longer times between two checkpoints are mostly waits. */
   private static final long MAX_CHECKPOINT_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
+  /** An upper bound for the kernel's copy and for TLS. */
+  private static final long MAX_NANOS_PER_TRANSFERRED_BYTE = 2;
+
   private static final ThreadLocal<@Nullable Task> currentTask = new ThreadLocal<>();
   private static final CpuScheduler SHARED = createForProcess();
 
@@ -85,7 +88,8 @@ public final class CpuScheduler {
    * @throws RefusedException if too many of the user's requests wait, or this one waits too long
    */
   public Task startRequest(String login) {
-    Task task = new Task(login, FOREGROUND_NANOS);
+    Task task = new Task(login);
+    task.unchargedNanos = -FOREGROUND_NANOS;
     try {
       long nowNanos = System.nanoTime();
       if (task.earlierTaskCount < limits.foregroundRequests()) {
@@ -96,6 +100,7 @@ public final class CpuScheduler {
                 .formatted(login, limits.maxRequests()));
       } else if (allowance.isContended(login, nowNanos)) {
         task.bucket.chargeRequest();
+        task.unchargedNanos = -REQUEST_COST_NANOS;
       }
       return task;
     } catch (RefusedException e) {
@@ -106,7 +111,7 @@ public final class CpuScheduler {
 
   /** Starts background work on this thread. {@code owner} must differ from every login. */
   public Task startTask(String owner) {
-    return new Task(owner, 0);
+    return new Task(owner);
   }
 
   /**
@@ -116,16 +121,18 @@ public final class CpuScheduler {
   public static void checkpoint() {
     Task task = currentTask.get();
     if (task != null) {
-      task.checkpoint();
+      task.checkpoint(MAX_CHECKPOINT_INTERVAL_NANOS);
     }
   }
 
-  /** Like {@link #checkpoint}, before a wait: the time until the next one is not charged. */
-  public static void checkpointBeforeWait() {
+  /**
+   * Like {@link #checkpoint}, after a network read or write that began at the last checkpoint. Time
+   * beyond what {@code byteCount} bytes can cost was a wait, and is not charged.
+   */
+  public static void checkpointAfterTransfer(int byteCount) {
     Task task = currentTask.get();
     if (task != null) {
-      task.checkpoint();
-      task.isComputing = false;
+      task.checkpoint(MAX_NANOS_PER_TRANSFERRED_BYTE * byteCount);
     }
   }
 
@@ -155,12 +162,11 @@ public final class CpuScheduler {
     private long checkpointNanos;
     private long unchargedNanos;
 
-    private Task(String owner, long freeNanos) {
+    private Task(String owner) {
       synchronized (bucketsByOwner) {
         bucket = bucketsByOwner.computeIfAbsent(owner, Bucket::new);
         earlierTaskCount = bucket.taskCount++;
       }
-      unchargedNanos = -freeNanos;
       currentTask.set(this);
     }
 
@@ -181,10 +187,10 @@ public final class CpuScheduler {
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields leaves its carrier.
-    private void checkpoint() {
+    private void checkpoint(long maxIntervalNanos) {
       long nowNanos = System.nanoTime();
       if (isComputing) {
-        unchargedNanos += Math.min(nowNanos - checkpointNanos, MAX_CHECKPOINT_INTERVAL_NANOS);
+        unchargedNanos += Math.min(nowNanos - checkpointNanos, maxIntervalNanos);
       }
       if (unchargedNanos >= TIME_SLICE_NANOS) {
         bucket.charge(unchargedNanos);
@@ -206,6 +212,11 @@ public final class CpuScheduler {
     /** Only its holder sleeps, so a change of the allowance affects all waiting tasks at once. */
     private final Lock queue = new ReentrantLock(/* fair= */ true);
 
+    /**
+     * Lets one new request at a time into {@code queue}, so that work in progress finishes first.
+     */
+    private final Lock requestQueue = new ReentrantLock(/* fair= */ true);
+
     private int taskCount;
     private long balanceNanos = BUCKET_CAPACITY_NANOS;
     private long refillNanos = System.nanoTime();
@@ -224,15 +235,15 @@ public final class CpuScheduler {
     }
 
     void chargeRequest() {
-      if (!tryLockUninterruptibly(queue, limits.queueTimeout())) {
+      if (!tryLockUninterruptibly(requestQueue, limits.queueTimeout())) {
         throw createRefusal(
             "the server is busy, and earlier requests of %s are still waiting after %d s"
                 .formatted(owner, limits.queueTimeout().toSeconds()));
       }
       try {
-        withdraw(REQUEST_COST_NANOS);
+        charge(REQUEST_COST_NANOS);
       } finally {
-        queue.unlock();
+        requestQueue.unlock();
       }
     }
 

@@ -99,9 +99,9 @@ final class PackInput implements EntryHeader.ByteInput {
       if (limit == buffer.length && limit < MAX_BUFFER_BYTES) {
         buffer = new byte[4 * limit];
       }
-      CpuScheduler.checkpointBeforeWait();
-      int count = input.read(buffer);
       CpuScheduler.checkpoint();
+      int count = input.read(buffer);
+      CpuScheduler.checkpointAfterTransfer(count);
       if (count < 0) {
         throw new CorruptDataException("truncated after %d bytes", spool.size());
       }

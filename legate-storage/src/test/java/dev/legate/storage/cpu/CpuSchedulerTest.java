@@ -2,14 +2,16 @@ package dev.legate.storage.cpu;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class CpuSchedulerTest {
+  private final CpuAllowance allowance = new CpuAllowance(1, () -> 0, System.nanoTime());
   private final CpuScheduler scheduler =
       new CpuScheduler(
-          new CpuAllowance(1, () -> 0, System.nanoTime()),
+          allowance,
           new CpuScheduler.Limits(
               /* foregroundRequests= */ 1, /* maxRequests= */ 2, Duration.ZERO));
 
@@ -26,29 +28,33 @@ class CpuSchedulerTest {
 
   @Test
   void queuesRequestsOnlyBehindTheDebtOfTheirOwnUser() throws InterruptedException {
+    allowance.recordForeground("jonas", 0, System.nanoTime() + Duration.ofDays(1).toNanos());
+    CpuScheduler queueing =
+        new CpuScheduler(allowance, new CpuScheduler.Limits(1, 10, Duration.ZERO));
     Thread computation =
-        Thread.ofPlatform()
-            .start(() -> {
-              try (CpuScheduler.Task task = scheduler.startRequest("ci")) {
+        startAndAwaitState(
+            Thread.State.TIMED_WAITING,
+            () -> {
+              try (CpuScheduler.Task task = queueing.startTask("ci")) {
                 task.charge(Duration.ofDays(1));
               }
             });
-    while (computation.getState() != Thread.State.TIMED_WAITING) {
-      Thread.onSpinWait();
-    }
+    Thread firstRequest =
+        startAndAwaitState(Thread.State.WAITING, () -> queueing.startRequest("ci").close());
 
-    assertThatThrownBy(
-            () -> {
-              // A second attempt is needed only if this thread stalls until contention has expired.
-              for (int attempt = 0; attempt < 10; attempt++) {
-                runRequest("asha");
-                runRequest("ci");
-              }
-            })
+    assertThatThrownBy(() -> queueing.startRequest("ci"))
         .hasMessageContaining("earlier requests of ci are still waiting");
+    assertThatNoException().isThrownBy(() -> queueing.startRequest("asha").close());
     computation.interrupt();
     computation.join();
-    assertThatNoException().isThrownBy(() -> runRequest("ci"));
+    firstRequest.interrupt();
+    firstRequest.join();
+  }
+
+  private static Thread startAndAwaitState(Thread.State state, Runnable work) {
+    Thread thread = Thread.ofPlatform().daemon().start(work);
+    await().atMost(Duration.ofMinutes(1)).until(() -> thread.getState() == state);
+    return thread;
   }
 
   private void runRequest(String login) {
