@@ -26,7 +26,8 @@ final class DisconnectionCheck extends Check {
       if (fault.kind() == Fault.Kind.CUT_LINK) {
         List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
         History cut =
-            new History(history.primarySite(), covered, List.of(fault), List.of(), List.of());
+            new History(
+                history.primarySite(), covered, List.of(fault), List.of(), List.of(), List.of());
         checkSingleWriter(cut);
         checkMerges(cut);
         checkLeaseMoves(cut);

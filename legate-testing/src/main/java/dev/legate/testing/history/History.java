@@ -8,6 +8,7 @@ import java.util.Map;
 /**
  * Everything that was observed in a run.
  *
+ * @param hooks the project and site of each webhook
  * @param finalStates each project on each node. A project's first entry, from the primary, is the
  *     reference that operations and the other entries are checked against.
  */
@@ -15,6 +16,7 @@ record History(
     String primarySite,
     List<Operation<?>> operations,
     List<Fault> faults,
+    List<ProjectKey<String>> hooks,
     List<Delivery> deliveries,
     List<ProjectState> finalStates) {
 

@@ -48,13 +48,20 @@ final class HistoryRun {
 
   private final Workspace workspace;
   private final Recorder recorder;
+  private final WebhookListener webhooks;
   private final Settings settings;
   private final Path cloneDirectory;
   private final SplittableRandom random;
 
-  private HistoryRun(Workspace workspace, Recorder recorder, Settings settings, Path directory) {
+  private HistoryRun(
+      Workspace workspace,
+      Recorder recorder,
+      WebhookListener webhooks,
+      Settings settings,
+      Path directory) {
     this.workspace = workspace;
     this.recorder = recorder;
+    this.webhooks = webhooks;
     this.settings = settings;
     cloneDirectory = directory.resolve("clones");
     random = new SplittableRandom(settings.seed());
@@ -79,7 +86,7 @@ final class HistoryRun {
       if (cluster instanceof TestCluster) {
         webhooks.createHooks(workspace);
       }
-      HistoryRun run = new HistoryRun(workspace, recorder, settings, outputDirectory);
+      HistoryRun run = new HistoryRun(workspace, recorder, webhooks, settings, outputDirectory);
       run.recordHistory();
       if (settings.cutsFile().isPresent()) {
         run.recordCuts(settings.cutsFile().get());
@@ -206,6 +213,7 @@ final class HistoryRun {
                 workspace.cluster().primary().name(),
                 recorder.getOperations(),
                 recorder.getFaults(),
+                webhooks.getHooks(),
                 recorder.getDeliveries(),
                 finalStates);
     Polling.waitUntil(

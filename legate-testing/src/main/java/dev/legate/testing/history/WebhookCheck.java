@@ -15,9 +15,12 @@ final class WebhookCheck extends Check {
 
   @Override
   void run() {
-    history.deliveries().stream()
-        .collect(groupingBy(delivery -> new ProjectKey<>(delivery.project(), delivery.site())))
-        .forEach(this::checkHook);
+    Map<ProjectKey<String>, List<Delivery>> deliveriesByHook =
+        history.deliveries().stream()
+            .collect(groupingBy(delivery -> new ProjectKey<>(delivery.project(), delivery.site())));
+    history
+        .hooks()
+        .forEach(hook -> checkHook(hook, deliveriesByHook.getOrDefault(hook, List.of())));
     checkUnique(history.deliveries(), Delivery::id, "Two events had the same delivery ID");
   }
 

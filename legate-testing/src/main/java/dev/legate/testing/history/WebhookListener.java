@@ -9,6 +9,7 @@ import dev.legate.testing.cluster.TestSite;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 final class WebhookListener implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final List<ProjectKey<String>> hooks = new ArrayList<>();
   private final HttpServer server;
   private final Recorder recorder;
 
@@ -37,8 +39,13 @@ final class WebhookListener implements AutoCloseable {
             .post(
                 project.apiPath("/hooks"),
                 Map.of("events", List.of("push"), "config", Map.of("url", url)));
+        hooks.add(new ProjectKey<>(project.fullName(), site.name()));
       }
     }
+  }
+
+  List<ProjectKey<String>> getHooks() {
+    return List.copyOf(hooks);
   }
 
   @Override

@@ -74,7 +74,9 @@ final class HistoryBuilder {
   History build() {
     List<ProjectState> states = new ArrayList<>(laggingStates);
     states.addFirst(createState(PRIMARY));
-    return new History(PRIMARY, operations, faults, deliveries, states);
+    List<ProjectKey<String>> hooks =
+        deliveries.isEmpty() ? List.of() : List.of(new ProjectKey<>(PROJECT, REPLICA));
+    return new History(PRIMARY, operations, faults, hooks, deliveries, states);
   }
 
   private ProjectState createState(String node) {
