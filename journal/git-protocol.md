@@ -12,7 +12,8 @@ the median push takes 1.0 to 1.2 times as long as in a small project.
 Legate answers `ls-refs` from the same listing, and streams review refs only to a client whose prefixes
 cover them. Version 0 has no prefixes, so it gets them all. Owning the request also fills two gaps of
 JGit in version 2: an unborn `HEAD`, without which a clone of an empty project starts on `master`, and
-`--deepen`, which is rewritten to an absolute depth.
+`--deepen`, which was rewritten to an absolute depth. That was wrong with merges, and version 2 now
+[uses neither JGit's negotiation nor its pack writer](read-path.md#fetches-without-jgits-uploadpack).
 
 Identical fetches share one response for 30 s. The first key was the project and the request alone, on
 the guess that Git asks again for a tag that it missed. `git clone --single-branch` relies on

@@ -32,7 +32,7 @@ with the behavior of stock Git. A second model did the same for [Ratis and gRPC]
 - `git fetch --deepen` can send more than requested in a history with merges: once all 47 commits
   where Git sent 15. `RelativeDepth` uses the greatest depth that it reaches, and a smaller absolute
   depth could cut history that the client has. An exact answer needs a replacement for JGit's
-  computation of the boundary. `docs/limits.md` states the limit.
+  computation of the boundary. [Since replaced](read-path.md#fetches-without-jgits-uploadpack).
 
 ## Ratis and gRPC
 

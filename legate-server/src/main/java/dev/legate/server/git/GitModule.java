@@ -27,6 +27,9 @@ public final class GitModule {
             CpuScheduler.shared(),
             scheduler -> scheduler.getTotalDelay().toMillis() / 1e3)
         .register(meters);
+    FunctionCounter.builder(
+            "legate.cpu.refusals", CpuScheduler.shared(), CpuScheduler::getRefusalCount)
+        .register(meters);
     AdmissionControl admission = new AdmissionControl(config, meters);
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);

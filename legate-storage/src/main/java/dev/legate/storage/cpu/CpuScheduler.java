@@ -60,6 +60,7 @@ public final class CpuScheduler {
 
   private final AtomicInteger waitingOwnerCount = new AtomicInteger();
   private final LongAdder delayNanos = new LongAdder();
+  private final LongAdder refusalCount = new LongAdder();
 
   CpuScheduler(CpuAllowance allowance, Limits limits) {
     this.allowance = allowance;
@@ -141,7 +142,12 @@ public final class CpuScheduler {
     return Duration.ofNanos(delayNanos.sum());
   }
 
-  private static RefusedException createRefusal(String reason) {
+  public long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  private RefusedException createRefusal(String reason) {
+    refusalCount.increment();
     return new RefusedException(Code.OVERLOADED, reason + "; try again shortly");
   }
 
