@@ -108,6 +108,13 @@ public final class SearchIndexer implements AutoCloseable {
         runLogged(() -> updateShard(location.shardId()));
       }
     }
+    // Otherwise the next search would have to flush all documents since the previous search.
+    if (findOpenIndex().isPresent()) {
+      useIndex(open -> {
+        open.refresh();
+        return open;
+      });
+    }
   }
 
   private void updateShard(int shardId) {
@@ -120,7 +127,6 @@ public final class SearchIndexer implements AutoCloseable {
     if (findOpenIndex().isPresent()) {
       useIndex(open -> {
         open.commit();
-        open.refresh();
         return open;
       });
     }
