@@ -1,10 +1,10 @@
 package dev.legate.server.search;
 
+import dev.legate.server.search.proto.ShardMatches;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.LongPredicate;
@@ -19,7 +19,7 @@ import org.apache.lucene.search.SimpleCollector;
 final class MatchCollector extends SimpleCollector
     implements CollectorManager<MatchCollector, MatchCollector> {
   /** Results are in descending order of {@code sortKey}. */
-  record Match(long sortKey, long projectId, int number) {}
+  private record Match(long sortKey, long projectId, int number) {}
 
   private static final Comparator<Match> LAST_RESULT_FIRST =
       Comparator.comparingLong(Match::sortKey)
@@ -52,12 +52,17 @@ final class MatchCollector extends SimpleCollector
     this.projectFilter = projectFilter;
   }
 
-  int getTotalCount() {
-    return totalCount;
-  }
-
-  List<Match> listFirstMatches() {
-    return firstMatches.stream().sorted(LAST_RESULT_FIRST.reversed()).toList();
+  ShardMatches getMatches() {
+    ShardMatches.Builder matches = ShardMatches.newBuilder().setTotalCount(totalCount);
+    firstMatches.stream()
+        .sorted(LAST_RESULT_FIRST.reversed())
+        .forEach(match ->
+            matches
+                .addFirstMatchesBuilder()
+                .setProjectId(match.projectId())
+                .setSortKey(match.sortKey())
+                .setNumber(match.number()));
+    return matches.build();
   }
 
   @Override

@@ -64,12 +64,13 @@ public final class ReviewSearch {
         .register(
             SEARCH_SHARD,
             (_, request) ->
-                searcher.searchShard(
-                    authenticator
-                        .authenticateCredential(request.getCredential())
-                        .orElseThrow(() ->
-                            new RefusedException(Code.FORBIDDEN, "the credential was revoked")),
-                    request));
+                searcher.loadAll(
+                    searcher.searchShard(
+                        authenticator
+                            .authenticateCredential(request.getCredential())
+                            .orElseThrow(() ->
+                                new RefusedException(Code.FORBIDDEN, "the credential was revoked")),
+                        request)));
   }
 
   /** Searches every project that {@code principal} can read, or refuses an invalid query. */
@@ -167,6 +168,7 @@ public final class ReviewSearch {
         .sorted(RESULT_ORDER)
         .skip(offset)
         .limit(Math.min(limit, MAX_RESULT_COUNT - offset))
+        .flatMap(match -> localSearcher.loadMatch(match).stream())
         .flatMap(match ->
             authorizer
                 .findAccess(principal, match.getProjectId())

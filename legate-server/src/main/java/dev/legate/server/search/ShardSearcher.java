@@ -1,6 +1,7 @@
 package dev.legate.server.search;
 
 import com.google.common.collect.Lists;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -10,6 +11,7 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.search.proto.ShardMatch;
 import dev.legate.server.search.proto.ShardMatches;
 import dev.legate.server.search.proto.ShardSearchRequest;
 import dev.legate.server.search.proto.ShardSearchResponse;
@@ -35,7 +37,10 @@ final class ShardSearcher {
     this.authorizer = authorizer;
   }
 
-  /** Indexes every write acknowledged before the call first, so users find what they just wrote. */
+  /**
+   * Returns matches without their content. It first indexes every write acknowledged before the
+   * call, so users find what they just wrote.
+   */
   ShardSearchResponse searchShard(Principal principal, ShardSearchRequest request) {
     try (ShardHandle shard = cluster.readShard(request.getShardId())) {
       return indexer.useIndex(index -> {
@@ -59,33 +64,44 @@ final class ShardSearcher {
           MatchCollector collector =
               new MatchCollector(query.order(), request.getLimit(), projectFilter);
           index.search(ReviewDocuments.createQuery(query, scope), collector);
-          // The index may be ahead of the first snapshot.
-          try (ShardHandle latest = cluster.readShardStale(request.getShardId())) {
-            response.addMatches(loadMatches(latest, collector));
-          }
+          response.addMatches(collector.getMatches());
         }
         return response.build();
       });
     }
   }
 
-  private static ShardMatches loadMatches(ShardHandle shard, MatchCollector collector) {
-    ShardMatches.Builder matches =
-        ShardMatches.newBuilder().setTotalCount(collector.getTotalCount());
-    for (MatchCollector.Match match : collector.listFirstMatches()) {
-      ReviewView view = new ReviewView(shard.project(match.projectId()));
-      view.findReview(match.number())
-          .ifPresent(review ->
-              matches
-                  .addFirstMatchesBuilder()
-                  .setProjectId(match.projectId())
-                  .setSortKey(match.sortKey())
-                  .setReview(review.toByteString())
-                  .setActivity(view.getActivity(match.number()).toByteString())
-                  .addAllAttention(
-                      Lists.transform(
-                          view.listAttention(match.number()), Attention::toByteString)));
+  /** Adds the content of all matches, for a node that does not hold the shard. */
+  ShardSearchResponse loadAll(ShardSearchResponse response) {
+    ShardSearchResponse.Builder loaded = ShardSearchResponse.newBuilder();
+    for (ShardMatches matches : response.getMatchesList()) {
+      loaded
+          .addMatchesBuilder()
+          .setTotalCount(matches.getTotalCount())
+          .addAllFirstMatches(
+              matches.getFirstMatchesList().stream()
+                  .flatMap(match -> loadMatch(match).stream())
+                  .toList());
     }
-    return matches.build();
+    return loaded.build();
+  }
+
+  /** Adds the content of {@code match}, unless it has it. Returns empty for an erased review. */
+  Optional<ShardMatch> loadMatch(ShardMatch match) {
+    if (!match.getReview().isEmpty()) {
+      return Optional.of(match);
+    }
+    try (ProjectHandle project = cluster.readStale(match.getProjectId())) {
+      ReviewView view = new ReviewView(project.view());
+      int number = match.getNumber();
+      return view.findReview(number)
+          .map(review ->
+              match.toBuilder()
+                  .setReview(review.toByteString())
+                  .setActivity(view.getActivity(number).toByteString())
+                  .addAllAttention(
+                      Lists.transform(view.listAttention(number), Attention::toByteString))
+                  .build());
+    }
   }
 }
