@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads a log newest first. Pages are addressed by position, so new records do not shift them. */
 public final class AuditLog {
@@ -43,10 +44,8 @@ public final class AuditLog {
           request.page().size());
     }
 
-    private boolean matches(ObjectNode entry) {
-      return !entry.path("events").isEmpty()
-          && (actor.isEmpty() || actor.equalsIgnoreCase(entry.path("actor").asText("")))
-          && !(flaggedOnly && entry.path("flags").isEmpty());
+    private boolean matchesActor(ProjectRecord record) {
+      return actor.isEmpty() || actor.equalsIgnoreCase(record.getActor().getLogin());
     }
   }
 
@@ -78,21 +77,35 @@ public final class AuditLog {
     long position = Math.clamp(query.before(), 1, log.getPosition() + 1) - 1;
     long stopPosition = Math.max(log.getTrimmedPosition(), position - MAX_SCANNED_RECORDS);
     List<ObjectNode> entries = new ArrayList<>();
-    for (; position > stopPosition && entries.size() < query.limit(); position--) {
-      project
-          .log()
-          .find(position)
-          .map(logged -> renderEntry(view, project, logged))
-          .filter(query::matches)
-          .ifPresent(entries::add);
-    }
+    RevokedWrites revokedWrites = new RevokedWrites(view, project.projectId());
+    AtomicLong nextBefore = new AtomicLong(position + 1);
+    project
+        .log()
+        .scanBackward(
+            position,
+            logged -> {
+              ProjectRecord record = logged.record();
+              if (query.matchesActor(record)) {
+                List<Revocation> missed = revokedWrites.listMissedRevocations(record);
+                if (!query.flaggedOnly() || !missed.isEmpty()) {
+                  ObjectNode entry = renderEntry(view, project, logged, missed);
+                  if (!entry.path("events").isEmpty()) {
+                    entries.add(entry);
+                  }
+                }
+              }
+              nextBefore.set(logged.position());
+              return logged.position() > stopPosition + 1 && entries.size() < query.limit();
+            });
     return new Page(
         entries,
-        position > log.getTrimmedPosition() ? OptionalLong.of(position + 1) : OptionalLong.empty());
+        nextBefore.get() > log.getTrimmedPosition() + 1
+            ? OptionalLong.of(nextBefore.get())
+            : OptionalLong.empty());
   }
 
   private static ObjectNode renderEntry(
-      CatalogView catalog, ProjectView project, LoggedRecord logged) {
+      CatalogView catalog, ProjectView project, LoggedRecord logged, List<Revocation> missed) {
     ProjectRecord record = logged.record();
     ObjectNode entry =
         Json.object()
@@ -103,10 +116,7 @@ public final class AuditLog {
             .put("request_id", record.getRequestId())
             .put("final", project.isFinal(record.getOrigin(), record.getSequence()));
     entry.putArray("events").addAll(new AuditEvents(catalog).describeRecord(record));
-    RevokedWrites.listMissedRevocations(catalog, record).stream()
-        .map(Revocation::getReason)
-        .distinct()
-        .forEach(entry.putArray("flags")::add);
+    missed.stream().map(Revocation::getReason).distinct().forEach(entry.putArray("flags")::add);
     return entry;
   }
 }

@@ -72,7 +72,8 @@ public final class AuditModule implements AutoCloseable {
   private void reportIfFlagged(ProjectRecord record) {
     try {
       CatalogView view = catalog.view();
-      List<Revocation> missed = RevokedWrites.listMissedRevocations(view, record);
+      List<Revocation> missed =
+          new RevokedWrites(view, record.getProjectId()).listMissedRevocations(record);
       if (!missed.isEmpty()) {
         flaggedWrites.increment();
         logger.warn(

@@ -5,35 +5,55 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
 final class RevokedWrites {
-  private RevokedWrites() {}
+  private record Authorization(long userId, long catalogVersion) {}
+
+  private final CatalogView catalog;
+  private final long projectId;
+  private final Map<Authorization, List<Revocation>> laterRevocations = new HashMap<>();
+
+  /** Creates a checker for one scan of a project's records. It caches what it reads. */
+  RevokedWrites(CatalogView catalog, long projectId) {
+    this.catalog = catalog;
+    this.projectId = projectId;
+  }
 
   /**
    * Returns the revocations of the actor's access that precede {@code record} in time, but that the
    * catalog version which authorized it lacks.
    */
-  static List<Revocation> listMissedRevocations(CatalogView catalog, ProjectRecord record) {
-    long userId = record.getActor().getUserId();
-    Optional<Project> project = catalog.findProject(record.getProjectId());
+  List<Revocation> listMissedRevocations(ProjectRecord record) {
+    return laterRevocations
+        .computeIfAbsent(
+            new Authorization(record.getActor().getUserId(), record.getCatalogVersion()),
+            this::listLaterRevocations)
+        .stream()
+        .filter(revocation -> revocation.getTimeMillis() <= record.getTimeMillis())
+        .toList();
+  }
+
+  private List<Revocation> listLaterRevocations(Authorization authorization) {
+    long userId = authorization.userId();
+    Optional<Project> project = catalog.findProject(projectId);
     if (userId == 0 || project.isEmpty()) {
       return List.of();
     }
     long ownerId = project.get().getOwnerId();
-    Set<Long> resourceIds = Set.of(0L, record.getProjectId(), ownerId);
+    Set<Long> resourceIds = Set.of(0L, projectId, ownerId);
     return Stream.concat(
             Stream.of(userId),
             catalog.listMemberships(userId, ownerId).stream().map(Membership::getTeamId))
         .flatMap(subjectId ->
-            catalog.listRevocationsAfter(subjectId, record.getCatalogVersion()).stream())
-        .filter(revocation ->
-            revocation.getTimeMillis() <= record.getTimeMillis()
-                && resourceIds.contains(revocation.getResourceId()))
+            catalog.listRevocationsAfter(subjectId, authorization.catalogVersion()).stream())
+        .filter(revocation -> resourceIds.contains(revocation.getResourceId()))
         .toList();
   }
 }
