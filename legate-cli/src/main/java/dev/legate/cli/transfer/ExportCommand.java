@@ -15,7 +15,9 @@ import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Parameters;
     description = "Write a project as a bare repository, with its reviews as JSON.")
 public final class ExportCommand implements Callable<Integer> {
   private static final ObjectWriter JSON = new JsonMapper().writerWithDefaultPrettyPrinter();
+
+  private static final int CONCURRENT_REQUEST_COUNT = 8;
 
   @Mixin private final ClientOptions options = new ClientOptions();
 
@@ -74,24 +78,34 @@ public final class ExportCommand implements Callable<Integer> {
   private static int writeReviews(RestClient api, ProjectName project, Path file)
       throws IOException {
     String repository = project.toApiPath();
-    String extensions = repository.replaceFirst("^/api/v3/", "/api/legate/v1/");
+
     ArrayNode reviews = api.getAllPages(repository + "/pulls?state=all&sort=created&direction=asc");
     try (SequenceWriter writer = JSON.writeValuesAsArray(file.toFile())) {
-      for (JsonNode summary : reviews) {
-        int number = summary.path("number").asInt();
-        ObjectNode review = summary.deepCopy();
-        review.set(
-            "revisions", api.getAllPages("%s/reviews/%d/revisions".formatted(extensions, number)));
-        review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
-        review.set(
-            "review_comments",
-            api.getAllPages("%s/pulls/%d/comments".formatted(repository, number)));
-        review.set(
-            "comments", api.getAllPages("%s/issues/%d/comments".formatted(repository, number)));
-        writer.write(review);
+      Iterator<ObjectNode> completed =
+          reviews
+              .valueStream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      CONCURRENT_REQUEST_COUNT, summary -> fetchReview(api, repository, summary)))
+              .iterator();
+      while (completed.hasNext()) {
+        writer.write(completed.next());
       }
     }
     return reviews.size();
+  }
+
+  private static ObjectNode fetchReview(RestClient api, String repository, JsonNode summary) {
+    String extensions = repository.replaceFirst("^/api/v3/", "/api/legate/v1/");
+    int number = summary.path("number").asInt();
+    ObjectNode review = summary.deepCopy();
+    review.set(
+        "revisions", api.getAllPages("%s/reviews/%d/revisions".formatted(extensions, number)));
+    review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
+    review.set(
+        "review_comments", api.getAllPages("%s/pulls/%d/comments".formatted(repository, number)));
+    review.set("comments", api.getAllPages("%s/issues/%d/comments".formatted(repository, number)));
+    return review;
   }
 
   /** Returns the number of refs. */
