@@ -20,6 +20,11 @@ final class Mirror {
 
   private static final int MAX_REFS_PER_PUSH = 500;
 
+  /**
+   * A repository with the mirror's objects and no refs: Git compares each refspec with every ref.
+   */
+  private static final String PUSH_DIRECTORY = "push.git";
+
   private final GitProcess git;
   private final String targetUrl;
 
@@ -47,6 +52,9 @@ final class Mirror {
       throw new CommandException(
           "the source is a shallow clone; run 'git fetch --unshallow' in it first");
     }
+    git.run("init", "--quiet", "--bare", "--object-format=sha1", PUSH_DIRECTORY);
+    Files.writeString(
+        directory.resolve(PUSH_DIRECTORY + "/objects/info/alternates"), "../../objects\n");
     return new Mirror(git, targetUrl);
   }
 
@@ -110,7 +118,7 @@ final class Mirror {
           new ArrayList<>(
               List.of("push", "--quiet", "--no-verify", "--no-follow-tags", "--", targetUrl));
       arguments.addAll(batch);
-      git.run(arguments, "");
+      git.inDirectory(git.directory().resolve(PUSH_DIRECTORY)).run(arguments, "");
     }
   }
 
