@@ -11,9 +11,12 @@ import dev.legate.cli.site.LeaseCommand;
 import dev.legate.cli.site.SiteCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -41,12 +44,38 @@ public final class LegateCommand {
   private LegateCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(
+        Stream.of(arguments)
+            .findFirst()
+            .flatMap(LegateCommand::createForSubcommand)
+            .orElseGet(LegateCommand::createCommandLine)
+            .execute(arguments));
   }
 
   /** Returns a command line whose output and error writers the caller may replace. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new LegateCommand())
+    return configureParser(new CommandLine(new LegateCommand()));
+  }
+
+  /** Registers only the subcommand {@code name}, because picocli reflects on all that it has. */
+  private static Optional<CommandLine> createForSubcommand(String name) {
+    Command root = LegateCommand.class.getAnnotation(Command.class);
+    CommandSpec spec =
+        CommandSpec.create()
+            .name(root.name())
+            .version(root.version())
+            .mixinStandardHelpOptions(true)
+            .scopeType(root.scope());
+    return Stream.of(root.subcommands())
+        .filter(type ->
+            !type.equals(HelpCommand.class)
+                && type.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .map(type -> configureParser(new CommandLine(spec).addSubcommand(type)));
+  }
+
+  private static CommandLine configureParser(CommandLine commandLine) {
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(LegateCommand::reportFailure);
