@@ -12,6 +12,7 @@ http:
   port: 8080
   publicUrl: https://git-fra.example.com
   behindTlsProxy: true
+  tls: {certificate: certificates/node.pem, privateKey: certificates/node.key}
 ssh:
   host: 0.0.0.0
   port: 2222
