@@ -3,6 +3,7 @@ package dev.legate.server.browse;
 import com.google.common.base.Splitter;
 import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,6 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.revwalk.RevWalkUtils;
-import org.eclipse.jgit.revwalk.filter.RevFilter;
 import org.eclipse.jgit.treewalk.TreeWalk;
 import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
 import org.eclipse.jgit.treewalk.filter.PathFilter;
@@ -197,12 +197,7 @@ public final class BrowseService {
       walk.setRetainBody(false);
       RevCommit baseCommit = walk.parseCommit(base);
       RevCommit headCommit = walk.parseCommit(head);
-      walk.setRevFilter(RevFilter.MERGE_BASE);
-      walk.markStart(List.of(baseCommit, headCommit));
-      RevCommit mergeBase = walk.next();
-
-      walk.reset();
-      walk.setRevFilter(RevFilter.ALL);
+      List<ObjectId> mergeBases = RevisionRanges.listMergeBases(walk.getObjectReader(), head, base);
       int behindCount = RevWalkUtils.count(walk, baseCommit, headCommit);
       walk.reset();
       walk.sort(RevSort.TOPO);
@@ -213,7 +208,7 @@ public final class BrowseService {
         commits.add(CommitInfo.from(commit));
       }
       return new Comparison(
-          mergeBase == null ? null : mergeBase.copy(),
+          mergeBases.isEmpty() ? null : mergeBases.getFirst(),
           ahead.size(),
           behindCount,
           commits.reversed());

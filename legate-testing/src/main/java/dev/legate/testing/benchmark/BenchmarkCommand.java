@@ -16,6 +16,7 @@ import dev.legate.testing.benchmark.push.WarmUpBenchmark;
 import dev.legate.testing.benchmark.storage.FetchBenchmark;
 import dev.legate.testing.benchmark.storage.IngestBenchmark;
 import dev.legate.testing.benchmark.storage.ReadBenchmark;
+import dev.legate.testing.benchmark.web.FeatureBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
 import java.time.Duration;
 import java.util.Locale;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LatencyBenchmark.class,
       PageBenchmark.class,
+      FeatureBenchmark.class,
       ThroughputBenchmark.class,
       IngestBenchmark.class,
       ReadBenchmark.class,
