@@ -4,12 +4,13 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.MoveLease;
+import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** No operation that began and ended within one cut acted on a guess about the other site. */
+/** During a cut a site takes new reviews, but never acts on a guess about the other site. */
 final class DisconnectionCheck extends Check {
   private final ListMultimap<ProjectKey<Integer>, Operation<Merge>> mergeAttempts;
 
@@ -22,6 +23,7 @@ final class DisconnectionCheck extends Check {
 
   @Override
   void run() {
+    history.selectAll(OpenReview.class).forEach(this::checkNeedsNoLink);
     for (Fault fault : history.faults()) {
       if (fault.kind() == Fault.Kind.CUT_LINK) {
         List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
@@ -32,6 +34,12 @@ final class DisconnectionCheck extends Check {
         checkMerges(cut);
         checkLeaseMoves(cut);
       }
+    }
+  }
+
+  private void checkNeedsNoLink(Operation<OpenReview> open) {
+    if (open.error().contains("disconnected")) {
+      report(Promise.AUTONOMY, "A new review failed for lack of the link", open);
     }
   }
 

@@ -16,6 +16,8 @@ enum Promise {
   P6,
   /** Every advertised ref can be fetched completely. */
   P7,
+  /** A push to {@code refs/for/} or to a new name in the site's own scope never needs the link. */
+  AUTONOMY,
   /** Webhook events arrive at least once and in order, and a repeat has the same delivery ID. */
   WEBHOOKS,
   /** No node exits on its own, and the cluster recovers from every fault without an operator. */

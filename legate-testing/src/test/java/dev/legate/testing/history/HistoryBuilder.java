@@ -28,9 +28,13 @@ final class HistoryBuilder {
   }
 
   void add(String site, Action action, Outcome outcome) {
+    add(site, action, outcome, "");
+  }
+
+  void add(String site, Action action, Outcome outcome, String error) {
     operations.add(
         new Operation<>(
-            site, site, Client.BUILT_IN, PROJECT, ++nowNanos, ++nowNanos, action, outcome, ""));
+            site, site, Client.BUILT_IN, PROJECT, ++nowNanos, ++nowNanos, action, outcome, error));
   }
 
   /** Makes the next operation concurrent with the previous one. */

@@ -302,6 +302,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsNewReviewThatNeededTheLink() {
+    history.add(REPLICA, new OpenReview("title", 0), Outcome.REFUSED, "frankfurt is disconnected");
+
+    assertViolations("AUTONOMY: A new review failed for lack of the link");
+  }
+
+  @Test
   void detectsLostProject() {
     history.acknowledge(REPLICA, new CreateProject(2));
 
