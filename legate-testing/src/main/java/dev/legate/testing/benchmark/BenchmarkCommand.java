@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import dev.legate.testing.benchmark.storage.StoreBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
@@ -36,7 +37,7 @@ import picocli.CommandLine.ScopeType;
       PageBenchmark.class,
       FeatureBenchmark.class,
       ThroughputBenchmark.class,
-      IngestBenchmark.class,
+      IngestBenchmark.class, StoreBenchmark.class,
       ReadBenchmark.class,
       FetchBenchmark.class,
       ReviewBenchmark.class,

@@ -50,7 +50,6 @@ import picocli.CommandLine.Parameters;
     name = "ingest",
     description = "The cost of checking and storing a push, in process.")
 public final class IngestBenchmark implements Callable<Integer> {
-  private static final String SITE = "frankfurt";
   private static final String BRANCH = "refs/heads/topic";
 
   /** One push. {@code contents} holds its objects, inflated and with deltas applied. */
@@ -65,33 +64,21 @@ public final class IngestBenchmark implements Callable<Integer> {
   @Option(names = "--rounds", description = "Each round uses a new project.")
   private int roundCount = 6;
 
-  private final ShardStateMachine stateMachine = new ShardStateMachine(SITE, 1);
-
   @Override
   public Integer call() throws IOException, DataFormatException {
-    Path directory = Files.createTempDirectory("legate-ingest-");
-    try (NodeStore store =
-        NodeStore.open(
-            directory.resolve("store"), StorageConfig.defaults(), new SimpleMeterRegistry())) {
-      List<Step> steps = createSteps(directory.resolve("revisions"));
+    try (var shard = new LocalShard()) {
+      List<Step> steps = createSteps(shard.directory.resolve("revisions"));
       System.out.println("Microseconds per push, p50/p99");
       for (int round = 1; round <= roundCount; round++) {
-        System.out.println(runRound(store.openShard(1), round, steps));
+        System.out.println(runRound(shard, round, steps));
       }
-    } finally {
-      Disk.deleteRecursively(directory);
     }
     return 0;
   }
 
-  private String runRound(ShardStore shard, long projectId, List<Step> steps)
+  private String runRound(LocalShard shard, long projectId, List<Step> steps)
       throws IOException, DataFormatException {
-    commit(
-        shard,
-        Command.newBuilder()
-            .setProjectId(projectId)
-            .setJoinSites(JoinSites.newBuilder().addSites(SITE))
-            .build());
+    shard.createProject(projectId);
     ListMultimap<String, Long> micros = MultimapBuilder.linkedHashKeys().arrayListValues().build();
     String oldId = "";
     try (var inflater = new Inflater()) {
@@ -102,25 +89,9 @@ public final class IngestBenchmark implements Callable<Integer> {
               micros.put(phase, stopwatch.elapsed(TimeUnit.MICROSECONDS));
               stopwatch.reset().start();
             };
-        ObjectPayload payload;
-        try (Quarantine quarantine =
-            shard.objects(projectId).ingest(step.pack().newInput(), List.of(step.tip()))) {
-          payload = quarantine.payload();
-        }
+        ObjectPayload payload = shard.ingestPack(projectId, step.pack().newInput(), step.tip());
         recordPhase.accept(oldId.isEmpty() ? "whole-history" : "ingest");
-        commit(
-            shard,
-            Command.newBuilder()
-                .setProjectId(projectId)
-                .setObjects(payload)
-                .setPush(
-                    Push.newBuilder()
-                        .addUpdates(
-                            RefUpdate.newBuilder()
-                                .setName(BRANCH)
-                                .setOldId(oldId)
-                                .setNewId(step.tip().name())))
-                .build());
+        shard.updateRef(projectId, BRANCH, oldId, step.tip(), payload);
         recordPhase.accept("apply");
         for (InlineObject object : payload.getObjectsList()) {
           inflater.reset();
@@ -192,16 +163,5 @@ public final class IngestBenchmark implements Callable<Integer> {
       }
     }
     return steps;
-  }
-
-  private void commit(ShardStore shard, Command command) {
-    var buffer = new WriteBuffer(shard.reader());
-    Outcome outcome = stateMachine.apply(buffer, command);
-    RefusedException.requireAccepted(outcome.result());
-    shard.commit(
-        buffer,
-        outcome.storesObjects() ? List.of(command) : List.of(),
-        1,
-        shard.getAppliedPosition().index() + 1);
   }
 }
