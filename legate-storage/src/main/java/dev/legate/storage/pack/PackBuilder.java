@@ -1,5 +1,9 @@
 package dev.legate.storage.pack;
 
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.ArrayList;
+import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import dev.legate.storage.io.Spool;
@@ -27,6 +31,8 @@ public final class PackBuilder implements AutoCloseable {
   private final PackWriter writer;
   private final RevWalk walk;
   private final ProgressMonitor monitor;
+  private final Set<ObjectId> tips = new HashSet<>();
+  private boolean buildsBitmaps;
 
   public PackBuilder(ObjectSource source) {
     this(source, NullProgressMonitor.INSTANCE);
@@ -52,13 +58,14 @@ public final class PackBuilder implements AutoCloseable {
   /** Makes the pack smaller and adds bitmaps. It must then hold only {@link #addReachable}. */
   public void optimizeForFetches() {
     config.setDeltaCompress(true);
-    config.setBuildBitmaps(true);
+    buildsBitmaps = true;
     reader.enableDeltaSearch();
   }
 
   /** Adds everything that {@code tips} reach. Call it at most once, before any other addition. */
   public void addReachable(Collection<? extends ObjectId> tips) throws IOException {
-    writer.preparePack(monitor, new HashSet<>(tips), Set.of());
+    this.tips.addAll(tips);
+    writer.preparePack(monitor, this.tips, Set.of());
   }
 
   /** Adds one object, unless it is pruned or already added. */
@@ -88,12 +95,21 @@ public final class PackBuilder implements AutoCloseable {
       writeTo(throttle.apply(file));
       var index = new ByteArrayOutputStream();
       writer.writeIndex(index);
-      var bitmaps = new ByteArrayOutputStream();
-      if (writer.prepareBitmapIndex(monitor)) {
-        writer.writeBitmapIndex(new PackBitmapIndexWriterV1(bitmaps));
-      }
-      return PackFiles.publish(source, kind, file, index.toByteArray(), bitmaps.toByteArray());
+      byte[] indexBytes = index.toByteArray();
+      byte[] bitmaps = buildsBitmaps ? encodeBitmaps(indexBytes) : new byte[0];
+      return PackFiles.publish(source, kind, file, indexBytes, bitmaps);
     }
+  }
+
+  private byte[] encodeBitmaps(byte[] indexBytes) throws IOException {
+    var index = new SegmentPackIndex(MemorySegment.ofArray(indexBytes));
+    List<ObjectToPack> objects = new ArrayList<>();
+    for (long position = 0; position < index.getObjectCount(); position++) {
+      objects.add(writer.get(index.getObjectId(position)));
+    }
+    var output = new ByteArrayOutputStream();
+    BitmapWriter.writeBitmaps(reader, objects, tips, index.getChecksum(), monitor, output);
+    return output.toByteArray();
   }
 
   @Override
