@@ -72,6 +72,10 @@ public final class IngestBenchmark implements Callable<Integer> {
       for (int round = 1; round <= roundCount; round++) {
         System.out.println(runRound(shard, round, steps));
       }
+      shard.waitUntilRepacked();
+      System.out.printf(
+          "Repacking took %d ms of CPU and left %d KiB of files%n",
+          LocalShard.readRepackCpuNanos() / 1_000_000, shard.sumFileBytes() >> 10);
     }
     return 0;
   }

@@ -1,5 +1,9 @@
 package dev.legate.testing.benchmark.storage;
 
+import dev.legate.cli.local.Polling;
+import java.time.Duration;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import dev.legate.core.Outcome;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardStateMachine;
@@ -30,7 +34,7 @@ final class LocalShard implements Closeable {
   private static final String SITE = "frankfurt";
 
   final Path directory = Files.createTempDirectory("legate-store-");
-  final MeterRegistry meters = new SimpleMeterRegistry();
+  private final MeterRegistry meters = new SimpleMeterRegistry();
   final ShardStore store;
   private final NodeStore node;
   private final ShardStateMachine stateMachine = new ShardStateMachine(SITE, 1);
@@ -67,10 +71,43 @@ final class LocalShard implements Closeable {
                             .setNewId(newId.name()))));
   }
 
+  void waitUntilRepacked() {
+    Polling.waitUntil(
+        Duration.ofHours(1),
+        () -> meters.get("legate.storage.maintenance.pending").gauge().value() == 0);
+  }
+
+  long sumFileBytes() {
+    Path shards = directory.resolve("store", "shards");
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(shards))
+        .filter(Files::isRegularFile)
+        .mapToLong(path -> path.toFile().length())
+        .sum();
+  }
+
+  static long readRepackCpuNanos() throws IOException {
+    return readCpuNanos("storage-");
+  }
+
+  static long readCompactionCpuNanos() throws IOException {
+    return readCpuNanos("rocksdb:");
+  }
+
   @Override
   public void close() throws IOException {
     node.close();
     Disk.deleteRecursively(directory);
+  }
+
+  /** Unlike {@code ThreadMXBean}, this includes RocksDB's native threads. */
+  private static long readCpuNanos(String threadNamePrefix) throws IOException {
+    long nanos = 0;
+    for (Path thread : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
+      if (Files.readString(thread.resolve("comm")).startsWith(threadNamePrefix)) {
+        nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+      }
+    }
+    return nanos;
   }
 
   private void commit(Command.Builder builder) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.storage;
 
+import dev.legate.testing.benchmark.Latencies;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import com.google.common.io.CountingOutputStream;
@@ -92,30 +93,30 @@ public final class StoreBenchmark implements Callable<Integer> {
   private void runRound(String name, LocalShard shard) throws IOException {
     ingestNanos = 0;
     applyNanos = 0;
-    long repackNanosBefore = readCpuNanos("storage-");
-    long databaseNanosBefore = readCpuNanos("rocksdb:");
+    long repackNanosBefore = LocalShard.readRepackCpuNanos();
+    long databaseNanosBefore = LocalShard.readCompactionCpuNanos();
     long writtenBytesBefore = readWrittenBytes();
+    var applyLatencies = new Latencies();
     var popularity = new Zipf(projectCount);
     RateLimiter limiter = RateLimiter.create(rate);
     for (int count = 0; count < pushCount; count++) {
       limiter.acquire();
-      pushCommit(shard, projects.get(popularity.drawIndex()));
+      pushCommit(shard, projects.get(popularity.drawIndex()), applyLatencies);
     }
     // Otherwise deferred work would count as saved.
-    Polling.waitUntil(
-        Duration.ofHours(1),
-        () -> shard.meters.get("legate.storage.maintenance.pending").gauge().value() == 0);
+    shard.waitUntilRepacked();
     System.out.printf(
         "%s: CPU us/push: ingest=%d apply=%d repack=%d compaction=%d; written=%d bytes/push%n",
         name,
         ingestNanos / 1000 / pushCount,
         applyNanos / 1000 / pushCount,
-        (readCpuNanos("storage-") - repackNanosBefore) / 1000 / pushCount,
-        (readCpuNanos("rocksdb:") - databaseNanosBefore) / 1000 / pushCount,
+        (LocalShard.readRepackCpuNanos() - repackNanosBefore) / 1000 / pushCount,
+        (LocalShard.readCompactionCpuNanos() - databaseNanosBefore) / 1000 / pushCount,
         (readWrittenBytes() - writtenBytesBefore) / pushCount);
+    System.out.printf("%s: apply: %s%n", name, applyLatencies);
   }
 
-  private void pushCommit(LocalShard shard, Project project) throws IOException {
+  private void pushCommit(LocalShard shard, Project project, Latencies applyLatencies) throws IOException {
     int index = project.branchPopularity().drawIndex();
     SourceCommit parent = project.tips().get(index);
     var builder = new PackBuilder();
@@ -124,8 +125,8 @@ public final class StoreBenchmark implements Callable<Integer> {
     long startNanos = threads.getCurrentThreadCpuTime();
     ObjectPayload payload = shard.ingestPack(project.id(), pack, commit.id());
     long ingestedNanos = threads.getCurrentThreadCpuTime();
-    shard.updateRef(
-        project.id(), "refs/heads/topic-" + index, parent.id().name(), commit.id(), payload);
+    applyLatencies.measureFrom(System.nanoTime(), () -> shard.updateRef(
+        project.id(), "refs/heads/topic-" + index, parent.id().name(), commit.id(), payload));
     applyNanos += threads.getCurrentThreadCpuTime() - ingestedNanos;
     ingestNanos += ingestedNanos - startNanos;
     project.tips().set(index, commit);
@@ -144,10 +145,7 @@ public final class StoreBenchmark implements Callable<Integer> {
         "cloning all projects: %d ms, %d KiB; files=%d KiB%n",
         stopwatch.elapsed().toMillis(),
         (output.getCount() / CLONE_ROUND_COUNT) >> 10,
-        Streams.stream(MoreFiles.fileTraverser().breadthFirst(shard.directory.resolve("store/shards")))
-                .mapToLong(path -> path.toFile().length())
-                .sum()
-            >> 10);
+        shard.sumFileBytes() >> 10);
   }
 
   private static void writeClone(LocalShard shard, Project project, OutputStream output)
@@ -163,17 +161,6 @@ public final class StoreBenchmark implements Callable<Integer> {
       writer.preparePack(NullProgressMonitor.INSTANCE, tips, Set.of());
       writer.writePack(NullProgressMonitor.INSTANCE, NullProgressMonitor.INSTANCE, output);
     }
-  }
-
-  /** Unlike {@link ThreadMXBean}, this includes RocksDB's native threads. */
-  private static long readCpuNanos(String threadNamePrefix) throws IOException {
-    long nanos = 0;
-    for (Path thread : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
-      if (Files.readString(thread.resolve("comm")).startsWith(threadNamePrefix)) {
-        nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
-      }
-    }
-    return nanos;
   }
 
   private static long readWrittenBytes() throws IOException {
