@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import java.util.HashSet;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -53,6 +54,10 @@ final class TestHistory implements AutoCloseable {
 
   @CanIgnoreReturnValue
   ObjectId commit(String path, byte[] content) throws IOException {
+    return commit(path, content, head == null ? List.of() : List.of(head));
+  }
+
+  ObjectId commit(String path, byte[] content, List<ObjectId> parents) throws IOException {
     try (ObjectInserter inserter = repository.newObjectInserter()) {
       files.put(path, inserter.insert(OBJ_BLOB, content));
       DirCache index = DirCache.newInCore();
@@ -69,7 +74,7 @@ final class TestHistory implements AutoCloseable {
               "Ada", "ada@example.com", Instant.ofEpochSecond(++commitCount), ZoneOffset.UTC);
       var commit = new CommitBuilder();
       commit.setTreeId(index.writeTree(inserter));
-      commit.setParentIds(head == null ? List.of() : List.of(head));
+      commit.setParentIds(parents);
       commit.setAuthor(author);
       commit.setCommitter(author);
       head = inserter.insert(commit);
@@ -102,6 +107,18 @@ final class TestHistory implements AutoCloseable {
       parser.parse(NullProgressMonitor.INSTANCE);
       inserter.flush();
     }
+  }
+
+  Set<ObjectId> listReachable(ObjectId tip) throws IOException {
+    Set<ObjectId> ids = new HashSet<>();
+    try (var walk = new ObjectWalk(repository)) {
+      walk.markStart(walk.parseAny(tip));
+      walk.forEach(ids::add);
+      for (ObjectId id = walk.nextObject(); id != null; id = walk.nextObject()) {
+        ids.add(id);
+      }
+    }
+    return ids;
   }
 
   void verifyComplete(ObjectId tip) throws IOException {
