@@ -56,6 +56,10 @@ import org.slf4j.LoggerFactory;
 public final class Database implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
   private static final int READ_CACHE_SLOT_COUNT = 1 << 14;
+
+  /** The keyspace, the project ID and the table ID. */
+  private static final int TABLE_PREFIX_BYTES = Integer.BYTES + Long.BYTES + 1;
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -195,6 +199,8 @@ public final class Database implements AutoCloseable {
         .setMaxWriteBufferNumber(4)
         // Each push looks up new object IDs and a new request ID, which are absent.
         .setMemtableWholeKeyFiltering(true)
+        // A scan skips the memtables and files that have no key of its table.
+        .useCappedPrefixExtractor(TABLE_PREFIX_BYTES)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
@@ -246,6 +252,16 @@ public final class Database implements AutoCloseable {
       lastWriteFailed = true;
       throw e;
     }
+  }
+
+  /** Returns whether all keys from {@code start} until {@code end} have the same table prefix. */
+  private static boolean isInOneTable(byte[] start, byte[] end) {
+    int commonLength = Arrays.mismatch(start, end);
+    return commonLength >= TABLE_PREFIX_BYTES
+        || (commonLength == TABLE_PREFIX_BYTES - 1
+            && start.length >= TABLE_PREFIX_BYTES
+            && end.length == TABLE_PREFIX_BYTES
+            && end[commonLength] == (byte) (start[commonLength] + 1));
   }
 
   private static boolean isCorruption(RocksDBException failure) {
@@ -328,6 +344,7 @@ public final class Database implements AutoCloseable {
             var upperBound = new Slice(end);
             ReadOptions bounded =
                 new ReadOptions(requireOpen())
+                    .setTotalOrderSeek(order == ScanOrder.DESCENDING || !isInOneTable(start, end))
                     .setIterateLowerBound(lowerBound)
                     .setIterateUpperBound(upperBound);
             RocksIterator iterator = rocks.newIterator(getFamily(keyspace), bounded)) {
