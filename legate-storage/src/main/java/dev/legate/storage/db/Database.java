@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Database implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
+  private static final int MIN_BLOB_BYTES = 16 << 10;
   private static final int READ_CACHE_SLOT_COUNT = 1 << 14;
 
   /** The keyspace, the project ID and the table ID. */
@@ -170,9 +171,21 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Reads every block and checks its checksum. */
+  /** Reads every block and large value, and checks its checksum. */
   public void verifyChecksums() {
-    run(rocks::verifyChecksum);
+    // RocksDB's verifyChecksum skips blob files.
+    for (ColumnFamilyHandle family : families) {
+      run(() -> {
+        try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+            RocksIterator iterator = rocks.newIterator(family, options)) {
+          iterator.seekToFirst();
+          while (iterator.isValid() && !closed) {
+            iterator.next();
+          }
+          iterator.status();
+        }
+      });
+    }
   }
 
   /** Returns the sum of a RocksDB property over the column families. */
@@ -197,6 +210,10 @@ public final class Database implements AutoCloseable {
     return track(new ColumnFamilyOptions())
         .setWriteBufferSize(cacheBytes / 8)
         .setMaxWriteBufferNumber(4)
+        // Large values are pushed objects, which compaction would copy until their early deletion.
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(MIN_BLOB_BYTES)
+        .setEnableBlobGarbageCollection(true)
         // Each push looks up new object IDs and a new request ID, which are absent.
         .setMemtableWholeKeyFiltering(true)
         // A scan skips the memtables and files that have no key of its table.
