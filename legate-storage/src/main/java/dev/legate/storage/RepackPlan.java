@@ -15,8 +15,8 @@ sealed interface RepackPlan {
   /** Fetches pay for each object as well as for each byte. */
   long WEIGHT_PER_OBJECT = 1 << 10;
 
-  /** A full repack is due when the newer objects weigh this fraction of its last output. */
-  int FULL_REPACK_DIVISOR = 4;
+  /** Each object outside the bitmaps justifies rewriting this weight: about four small objects. */
+  long REWRITTEN_WEIGHT_PER_OBJECT = 5 << 10;
 
   int MAX_PACK_COUNT = 12;
   long MAX_HOT_BYTES = 8 << 20;
@@ -46,7 +46,7 @@ sealed interface RepackPlan {
     }
     boolean outgrown =
         newerObjectCount >= objectCountThreshold
-            && newerWeight * FULL_REPACK_DIVISOR >= settledWeight;
+            && (newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight || newerWeight >= settledWeight);
     if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
       return new Full();
     }
@@ -54,6 +54,10 @@ sealed interface RepackPlan {
         && manifest.getHotBytes() < MAX_HOT_BYTES
         && newerPacks.size() <= MAX_PACK_COUNT) {
       return new None();
+    }
+    if (newerPacks.size() < MAX_PACK_COUNT) {
+      // Merging many large packs at once rewrites their bytes less often.
+      newerPacks.removeIf(pack -> pack.getSize() >= MAX_HOT_BYTES);
     }
     List<PackInfo> merged = selectSmallest(newerPacks, hotWeight);
     return merged.isEmpty() && hotWeight == 0 ? new None() : new Incremental(merged);
