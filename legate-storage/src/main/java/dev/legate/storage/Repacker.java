@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Lists;
+import java.util.function.Consumer;
 import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackBuilder;
@@ -17,6 +19,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * changes which objects the project has: only a replicated prune does that.
  */
 final class Repacker {
+  private static final int DELETION_BATCH_SIZE = 128;
+
   private final NodeResources resources;
   private final MaintenanceBudget budget;
 
@@ -98,32 +102,65 @@ final class Repacker {
     }
   }
 
-  /** Atomically replaces {@code inputs} and the inventory's hot objects with {@code outputs}. */
+  /** Replaces {@code inputs} and the inventory's hot objects with {@code outputs}. */
   private static void install(
       Inventory inventory,
       List<PackInfo> inputs,
       List<PackInfo> outputs,
       List<ObjectId> obsoleteTombstones)
       throws IOException {
-    ProjectObjects project = inventory.project();
+    // A pruned hot object is in no output, so it must go with its tombstone and its dependents.
+    boolean hasPrunedObjects = inventory.manifest().getTombstoneCount() > 0;
     boolean installed =
-        project
-            .getShard()
-            .updateManifest(
-                project,
-                inventory.replacementCount(),
-                mutation -> {
-                  ObjectManifest current = mutation.getManifest();
-                  // The outputs omit pruned objects, and a push may have brought one back since.
-                  if (current.getTombstoneVersion() != inventory.manifest().getTombstoneVersion()
-                      || !current.getPacksList().containsAll(inputs)) {
-                    return false;
-                  }
-                  mutation.replacePacks(inputs, outputs);
-                  mutation.removeHotObjects(inventory.hotIds(), inventory.manifest().getHotBytes());
-                  obsoleteTombstones.forEach(mutation::removeTombstone);
-                  return true;
-                });
-    FileCleanup.deleteReplacedPacks(project, installed ? inputs : outputs);
+        updateManifest(
+            inventory,
+            inputs,
+            mutation -> {
+              mutation.replacePacks(inputs, outputs);
+              if (hasPrunedObjects) {
+                mutation.removeHotObjects(inventory.hotIds(), inventory.manifest().getHotBytes());
+                obsoleteTombstones.forEach(mutation::removeTombstone);
+              }
+            });
+    if (installed && !hasPrunedObjects) {
+      removeHotCopies(inventory, outputs);
+    }
+    FileCleanup.deleteReplacedPacks(inventory.project(), installed ? inputs : outputs);
+  }
+
+  /** Uses small writes, because commits wait for each. The next repack removes any remainder. */
+  private static void removeHotCopies(Inventory inventory, List<PackInfo> outputs) {
+    List<List<ObjectId>> batches = Lists.partition(inventory.hotIds(), DELETION_BATCH_SIZE);
+    long remainingBytes = inventory.manifest().getHotBytes();
+    for (int index = 0; index < batches.size(); index++) {
+      List<ObjectId> ids = batches.get(index);
+      long estimatedBytes = remainingBytes / (batches.size() - index);
+      if (!updateManifest(
+          inventory, outputs, mutation -> mutation.removeHotObjects(ids, estimatedBytes))) {
+        return;
+      }
+      remainingBytes -= estimatedBytes;
+    }
+  }
+
+  /** Returns false, having changed nothing, if {@code inventory} is outdated. */
+  private static boolean updateManifest(
+      Inventory inventory, List<PackInfo> requiredPacks, Consumer<ObjectMutation> update) {
+    ProjectObjects project = inventory.project();
+    return project
+        .getShard()
+        .updateManifest(
+            project,
+            inventory.replacementCount(),
+            mutation -> {
+              ObjectManifest current = mutation.getManifest();
+              // The outputs omit pruned objects, and a push may have brought one back since.
+              if (current.getTombstoneVersion() != inventory.manifest().getTombstoneVersion()
+                  || !current.getPacksList().containsAll(requiredPacks)) {
+                return false;
+              }
+              update.accept(mutation);
+              return true;
+            });
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import java.util.concurrent.locks.ReentrantLock;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -38,8 +39,8 @@ public final class ShardStore {
   private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
   private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
 
-  /** Orders commits against the manifest updates of repacks and repairs. */
-  private final Object writeLock = new Object();
+  /** Orders commits against manifest updates. Fair, so that a commit waits for only one of them. */
+  private final Lock writeLock = new ReentrantLock(/* fair= */ true);
 
   /** Keeps the durable position from moving back. */
   private final Object flushLock = new Object();
@@ -89,7 +90,8 @@ public final class ShardStore {
    */
   public void commit(WriteBuffer buffer, List<Command> commands, long term, long index) {
     var position = new LogPosition(term, index);
-    synchronized (writeLock) {
+    writeLock.lock();
+    try {
       var objectBuffer = new WriteBuffer(objectReader);
       for (Command command : commands) {
         ProjectObjects project = objects(command.getProjectId());
@@ -104,6 +106,8 @@ public final class ShardStore {
         batch.write();
       }
       appliedPosition = position;
+    } finally {
+      writeLock.unlock();
     }
   }
 
@@ -195,7 +199,8 @@ public final class ShardStore {
    */
   boolean updateManifest(
       ProjectObjects project, long expectedReplacementCount, Predicate<ObjectMutation> update) {
-    synchronized (writeLock) {
+    writeLock.lock();
+    try {
       var buffer = new WriteBuffer(objectReader);
       var mutation = new ObjectMutation(project.getSource(), buffer);
       if (replacementCount.get() != expectedReplacementCount || !update.test(mutation)) {
@@ -207,6 +212,8 @@ public final class ShardStore {
         batch.write();
       }
       return true;
+    } finally {
+      writeLock.unlock();
     }
   }
 
@@ -222,7 +229,8 @@ public final class ShardStore {
   }
 
   private void switchTo(ShardKeyspaces target, LogPosition position) {
-    synchronized (writeLock) {
+    writeLock.lock();
+    try {
       try (Database.Batch batch = database.newBatch()) {
         target.activate(batch, position);
         batch.write();
@@ -232,6 +240,8 @@ public final class ShardStore {
       replacementCount.incrementAndGet();
       fileReceiver.clear();
       target.getOtherSlot().clear(database);
+    } finally {
+      writeLock.unlock();
     }
   }
 
