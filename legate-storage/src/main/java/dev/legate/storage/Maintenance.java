@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.storage.cpu.CpuScheduler;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -55,6 +56,7 @@ final class Maintenance implements AutoCloseable {
   private final Set<ProjectObjects> scheduledProjects = ConcurrentHashMap.newKeySet();
 
   private final Set<ProjectObjects> damagedProjects = ConcurrentHashMap.newKeySet();
+  private final Set<ProjectObjects> projectsNeedingBitmaps = ConcurrentHashMap.newKeySet();
 
   /**
    * Starts the periodic scrub.
@@ -93,8 +95,14 @@ final class Maintenance implements AutoCloseable {
   }
 
   void scheduleRepackIfNeeded(ProjectObjects project, ObjectManifest manifest) {
-    if (!(RepackPlan.choose(manifest, resources.config().repackObjectCount())
-        instanceof RepackPlan.None)) {
+    if (!(choosePlan(manifest, projectsNeedingBitmaps.contains(project)) instanceof RepackPlan.None)) {
+      schedule(project, REPACK_DELAY);
+    }
+  }
+
+  void scheduleBitmapsIfOutdated(ProjectObjects project) {
+    if (hasOutdatedBitmaps(project)) {
+      projectsNeedingBitmaps.add(project);
       schedule(project, REPACK_DELAY);
     }
   }
@@ -132,6 +140,15 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  private boolean hasOutdatedBitmaps(ProjectObjects project) {
+    ObjectManifest manifest = project.getSource().tables().getManifest();
+    return choosePlan(manifest, /* needsBitmaps= */ true) instanceof RepackPlan.Full;
+  }
+
+  private RepackPlan choosePlan(ObjectManifest manifest, boolean needsBitmaps) {
+    return RepackPlan.choose(manifest, resources.config().repackObjectCount(), needsBitmaps);
+  }
+
   private void scrubProject(ProjectObjects project) throws IOException {
     if (!scrubber.findDamagedFiles(project).isEmpty()) {
       scheduleRepair(project);
@@ -161,7 +178,12 @@ final class Maintenance implements AutoCloseable {
                 scrubber.repair(project);
                 damagedProjects.remove(project);
               }
-              repacker.repack(project);
+              try (var _ = CpuScheduler.shared().startTask(":maintenance")) {
+                repacker.repack(project, projectsNeedingBitmaps.contains(project));
+              }
+              if (!hasOutdatedBitmaps(project)) {
+                projectsNeedingBitmaps.remove(project);
+              }
             });
     if (!succeeded) {
       submit(project, RETRY_DELAY);

@@ -51,7 +51,8 @@ public final class ProjectObjects {
             shard.getDirectory().resolve(Long.toString(projectId)),
             shard.getResources().caches(),
             shard.getResources().disk(),
-            () -> shard.getMaintenance().scheduleRepair(this));
+            () -> shard.getMaintenance().scheduleRepair(this),
+            () -> shard.getMaintenance().scheduleBitmapsIfOutdated(this));
   }
 
   public TieredObjectReader newReader() {

@@ -29,7 +29,8 @@ sealed interface RepackPlan {
   /** Rewrites everything in traversal order with bitmaps, and drops pruned objects. */
   record Full() implements RepackPlan {}
 
-  static RepackPlan choose(ObjectManifest manifest, int objectCountThreshold) {
+  /** Without {@code needsBitmaps}, a full repack waits until the project has doubled. */
+  static RepackPlan choose(ObjectManifest manifest, int objectCountThreshold, boolean needsBitmaps) {
     List<PackInfo> newerPacks = new ArrayList<>();
     long hotWeight = manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
     long newerWeight = hotWeight;
@@ -46,7 +47,7 @@ sealed interface RepackPlan {
     }
     boolean outgrown =
         newerObjectCount >= objectCountThreshold
-            && (newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight || newerWeight >= settledWeight);
+            && (newerWeight >= settledWeight || (needsBitmaps && newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight));
     if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
       return new Full();
     }

@@ -33,10 +33,10 @@ final class Repacker {
   }
 
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
-  void repack(ProjectObjects project) throws IOException {
+  void repack(ProjectObjects project, boolean needsBitmaps) throws IOException {
     ObjectManifest manifest = project.getSource().tables().getManifest();
     try (HeapBudget.Reservation reservation = resources.heapBudget().newReservation()) {
-      switch (RepackPlan.choose(manifest, resources.config().repackObjectCount())) {
+      switch (RepackPlan.choose(manifest, resources.config().repackObjectCount(), needsBitmaps)) {
         case RepackPlan.None _ -> {}
         case RepackPlan.Incremental(List<PackInfo> packs) -> {
           reservation.require(RepackPlan.countObjects(packs));

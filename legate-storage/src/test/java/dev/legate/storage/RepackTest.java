@@ -79,6 +79,22 @@ class RepackTest extends StoreFixture {
   }
 
   @Test
+  void cloneStartsFullRepackBeforeProjectHasDoubled() throws IOException {
+    pushEdits("topic", 30);
+    node.repackFully();
+    ObjectId tip = pushEdits("topic", 15);
+    node.repackIncrementally();
+    node.close();
+    node = new TestNode(node.directory, TestNode.createConfig(1L << 30, 0, 1));
+    assertThat(RepackPlan.choose(node.getManifest(), 1, /* needsBitmaps= */ false))
+        .isEqualTo(new RepackPlan.None());
+
+    node.verifyClone(tip);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> node.getManifest().getPacksCount() == 1);
+  }
+
+  @Test
   void repackLoopLosesNothingDuringPushesFetchesAndSnapshots() throws Exception {
     var tip = new AtomicReference<>(pushEdits("topic", 1));
     var pushing = new AtomicBoolean(true);

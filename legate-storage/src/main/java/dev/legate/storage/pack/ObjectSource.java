@@ -14,15 +14,16 @@ import org.eclipse.jgit.lib.ObjectId;
  *
  * @param directory holds the project's files
  * @param corruptionListener is told when stored data is missing or fails a check
+ * @param bitmapListener is told when a reader asks for reachability bitmaps
  */
 public record ObjectSource(
     ObjectTables tables,
     Path directory,
     ObjectCaches caches,
     Disk disk,
-    Runnable corruptionListener) {
+    Runnable corruptionListener, Runnable bitmapListener) {
   public ObjectSource withTables(ObjectTables newTables) {
-    return new ObjectSource(newTables, directory, caches, disk, corruptionListener);
+    return new ObjectSource(newTables, directory, caches, disk, corruptionListener, bitmapListener);
   }
 
   public Path getPackPath(String sha256) {

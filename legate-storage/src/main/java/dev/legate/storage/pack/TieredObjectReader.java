@@ -107,6 +107,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
   @Override
   public @Nullable BitmapIndex getBitmapIndex() throws IOException {
+    source.bitmapListener().run();
     return detectCorruption(
             () -> {
               PackHandle pack = locator.openBitmapPack();

@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
 public final class StoreBenchmark implements Callable<Integer> {
   private static final int MONOREPO_FILE_COUNT = 5000;
   private static final int MONOREPO_BRANCH_COUNT = 200;
-  private static final int CLONE_ROUND_COUNT = 4;
+  private static final int CLONE_WARM_UP_COUNT = 3;
 
   private record Project(long id, List<SourceCommit> tips, Zipf branchPopularity) {}
 
@@ -69,8 +69,12 @@ public final class StoreBenchmark implements Callable<Integer> {
         projects.add(createProject(shard, rank));
       }
       runRound("warm-up", shard);
+      for (int count = 0; count < CLONE_WARM_UP_COUNT; count++) {
+        measureClones("warm-up", shard);
+      }
       runRound("measured", shard);
-      measureClones(shard);
+      measureClones("first clones", shard);
+      measureClones("second clones", shard);
     }
     return 0;
   }
@@ -132,20 +136,23 @@ public final class StoreBenchmark implements Callable<Integer> {
     project.tips().set(index, commit);
   }
 
-  private void measureClones(LocalShard shard) throws IOException {
+  private void measureClones(String name, LocalShard shard) throws IOException {
+    long fileBytes = shard.sumFileBytes();
+    long repackNanosBefore = LocalShard.readRepackCpuNanos();
     var output = new CountingOutputStream(OutputStream.nullOutputStream());
-    Stopwatch stopwatch = Stopwatch.createUnstarted();
-    for (int round = 0; round < CLONE_ROUND_COUNT; round++) {
-      stopwatch.reset().start();
-      for (Project project : projects) {
-        writeClone(shard, project, output);
-      }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (Project project : projects) {
+      writeClone(shard, project, output);
     }
+    stopwatch.stop();
+    shard.waitUntilRepacked();
     System.out.printf(
-        "cloning all projects: %d ms, %d KiB; files=%d KiB%n",
+        "%s: %d KiB from %d KiB of files in %d ms, then %d ms of repacking%n",
+        name,
+        output.getCount() >> 10,
+        fileBytes >> 10,
         stopwatch.elapsed().toMillis(),
-        (output.getCount() / CLONE_ROUND_COUNT) >> 10,
-        shard.sumFileBytes() >> 10);
+        (LocalShard.readRepackCpuNanos() - repackNanosBefore) / 1_000_000);
   }
 
   private static void writeClone(LocalShard shard, Project project, OutputStream output)
