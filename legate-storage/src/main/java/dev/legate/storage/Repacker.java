@@ -60,7 +60,7 @@ final class Repacker {
     Timer.Sample sample = Timer.start();
     Inventory inventory = Inventory.take(project);
     List<PackInfo> outputs = new ArrayList<>();
-    try (var builder = new PackBuilder(project.getSource(), budget.newThrottlingMonitor())) {
+    try (var builder = new PackBuilder(preloadHotObjects(project), budget.newThrottlingMonitor())) {
       for (ObjectId id : inventory.listIds(inputs)) {
         builder.add(id);
       }
@@ -73,8 +73,8 @@ final class Repacker {
 
   void repackFully(ProjectObjects project) throws IOException {
     Timer.Sample sample = Timer.start();
-    ObjectSource source = project.getSource();
     Inventory inventory = Inventory.take(project);
+    ObjectSource source = preloadHotObjects(project);
     List<PackInfo> outputs = new ArrayList<>();
     // Review refs stay out of this pack, so that a default clone can be served as a copy of it.
     try (var builder = new PackBuilder(source, budget.newThrottlingMonitor())) {
@@ -93,6 +93,12 @@ final class Repacker {
     }
     install(inventory, inventory.manifest().getPacksList(), outputs, inventory.tombstones());
     sample.stop(resources.meters().fullRepacks());
+  }
+
+  /** One scan replaces about five database lookups for each hot object. */
+  private static ObjectSource preloadHotObjects(ProjectObjects project) {
+    ObjectSource source = project.getSource();
+    return source.withTables(source.tables().preloadHotObjects(RepackPlan.MAX_HOT_BYTES));
   }
 
   private void publishUnlessEmpty(PackBuilder builder, PackInfo.Kind kind, List<PackInfo> outputs)

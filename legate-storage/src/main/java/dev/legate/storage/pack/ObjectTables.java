@@ -1,5 +1,7 @@
 package dev.legate.storage.pack;
 
+import dev.legate.core.kv.WriteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.common.base.Strings;
@@ -52,6 +54,21 @@ public record ObjectTables(KeyValueReader reader, long projectId) {
     ObjectId first =
         ObjectId.fromString(Strings.padEnd(prefix.name(), Constants.OBJECT_ID_STRING_LENGTH, '0'));
     return listIds(HOT_OBJECTS, first, id -> id.startsWith(prefix));
+  }
+
+  /** Returns tables that read up to about {@code maxBytes} of the current hot objects from the heap. */
+  public ObjectTables preloadHotObjects(long maxBytes) {
+    var preloaded = new WriteBuffer(reader);
+    var totalBytes = new AtomicLong();
+    reader.scan(
+        Table.encodeBound(projectId, HOT_OBJECTS),
+        Table.encodeBound(projectId, HOT_OBJECTS + 1),
+        ScanOrder.ASCENDING,
+        (key, value) -> {
+          preloaded.put(key, value);
+          return totalBytes.addAndGet(key.length + value.length) < maxBytes;
+        });
+    return new ObjectTables(preloaded, projectId);
   }
 
   public List<ObjectId> listTombstones() {
