@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.storage;
 
+import java.nio.file.NoSuchFileException;
 import dev.legate.cli.local.Polling;
 import java.time.Duration;
 import com.google.common.collect.Streams;
@@ -103,8 +104,12 @@ final class LocalShard implements Closeable {
   private static long readCpuNanos(String threadNamePrefix) throws IOException {
     long nanos = 0;
     for (Path thread : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
-      if (Files.readString(thread.resolve("comm")).startsWith(threadNamePrefix)) {
-        nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+      try {
+        if (Files.readString(thread.resolve("comm")).startsWith(threadNamePrefix)) {
+          nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+        }
+      } catch (NoSuchFileException _) {
+        // A thread has ended. Those of the store never do.
       }
     }
     return nanos;

@@ -117,7 +117,7 @@ public final class StoreBenchmark implements Callable<Integer> {
         (LocalShard.readRepackCpuNanos() - repackNanosBefore) / 1000 / pushCount,
         (LocalShard.readCompactionCpuNanos() - databaseNanosBefore) / 1000 / pushCount,
         (readWrittenBytes() - writtenBytesBefore) / pushCount);
-    System.out.printf("%s: apply: %s%n", name, applyLatencies);
+    System.out.printf("%s: apply: %s, max=%.1f ms%n", name, applyLatencies, applyLatencies.getMillis(100));
   }
 
   private void pushCommit(LocalShard shard, Project project, Latencies applyLatencies) throws IOException {
