@@ -1,10 +1,10 @@
 package dev.legate.storage;
 
-import dev.legate.storage.cpu.CpuScheduler;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.storage.cpu.CpuScheduler;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ObjectManifest;
 import java.io.IOException;
@@ -95,7 +95,8 @@ final class Maintenance implements AutoCloseable {
   }
 
   void scheduleRepackIfNeeded(ProjectObjects project, ObjectManifest manifest) {
-    if (!(choosePlan(manifest, projectsNeedingBitmaps.contains(project)) instanceof RepackPlan.None)) {
+    if (!(choosePlan(manifest, projectsNeedingBitmaps.contains(project))
+        instanceof RepackPlan.None)) {
       schedule(project, REPACK_DELAY);
     }
   }

@@ -30,7 +30,8 @@ sealed interface RepackPlan {
   record Full() implements RepackPlan {}
 
   /** Without {@code needsBitmaps}, a full repack waits until the project has doubled. */
-  static RepackPlan choose(ObjectManifest manifest, int objectCountThreshold, boolean needsBitmaps) {
+  static RepackPlan choose(
+      ObjectManifest manifest, int objectCountThreshold, boolean needsBitmaps) {
     List<PackInfo> newerPacks = new ArrayList<>();
     long hotWeight = manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
     long newerWeight = hotWeight;
@@ -47,7 +48,9 @@ sealed interface RepackPlan {
     }
     boolean outgrown =
         newerObjectCount >= objectCountThreshold
-            && (newerWeight >= settledWeight || (needsBitmaps && newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight));
+            && (newerWeight >= settledWeight
+                || (needsBitmaps
+                    && newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight));
     if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
       return new Full();
     }

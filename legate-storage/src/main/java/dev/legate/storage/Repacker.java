@@ -1,7 +1,6 @@
 package dev.legate.storage;
 
 import com.google.common.collect.Lists;
-import java.util.function.Consumer;
 import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackBuilder;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**

@@ -24,7 +24,9 @@ record StorageMeters(
     registry.gauge(
         "legate.storage.database.bytes",
         database,
-        value -> (double) value.getProperty("rocksdb.total-sst-files-size") + value.getProperty("rocksdb.total-blob-file-size"));
+        value ->
+            (double) value.getProperty("rocksdb.total-sst-files-size")
+                + value.getProperty("rocksdb.total-blob-file-size"));
     return new StorageMeters(
         registry.timer("legate.storage.ingest"),
         registry.timer("legate.storage.repack", "kind", "incremental"),

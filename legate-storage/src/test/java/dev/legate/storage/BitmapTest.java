@@ -20,7 +20,11 @@ class BitmapTest extends StoreFixture {
     List<ObjectId> commits = new ArrayList<>(List.of(pushEdits("root", 1)));
     for (int index = 0; index < 400; index++) {
       List<ObjectId> parents =
-          random.ints(random.nextInt(1, 3), 0, commits.size()).distinct().mapToObj(commits::get).toList();
+          random
+              .ints(random.nextInt(1, 3), 0, commits.size())
+              .distinct()
+              .mapToObj(commits::get)
+              .toList();
       // Few distinct contents, so that unrelated commits share trees and blobs.
       byte[] content = {(byte) random.nextInt(4)};
       commits.add(history.commit("directory-%d/file".formatted(index % 3), content, parents));

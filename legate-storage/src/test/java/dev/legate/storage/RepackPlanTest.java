@@ -36,7 +36,8 @@ class RepackPlanTest {
                   .setSize(merged.stream().mapToLong(PackInfo::getSize).sum()));
     }
 
-    assertThat(RepackPlan.choose(manifest.build(), 512, /* needsBitmaps= */ false)).isEqualTo(new RepackPlan.None());
+    assertThat(RepackPlan.choose(manifest.build(), 512, /* needsBitmaps= */ false))
+        .isEqualTo(new RepackPlan.None());
     assertThat(manifest.getPacksCount()).isLessThanOrEqualTo(20);
   }
 }

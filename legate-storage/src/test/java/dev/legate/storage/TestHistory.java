@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import java.util.HashSet;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

@@ -1,7 +1,8 @@
 package dev.legate.storage.pack;
 
-import com.google.common.collect.Comparators;
 import static java.util.Comparator.comparingInt;
+
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -90,7 +91,8 @@ final class BitmapWriter {
     Set<RevCommit> newestTips =
         Set.copyOf(
             tipCommits.stream()
-                .collect(Comparators.greatest(MAX_TIP_COUNT, comparingInt(RevCommit::getCommitTime))));
+                .collect(
+                    Comparators.greatest(MAX_TIP_COUNT, comparingInt(RevCommit::getCommitTime))));
 
     List<ObjectId> selected = new ArrayList<>();
     int maxGap = Math.max(MIN_GAP, commits.size() / MIN_GAP_COUNT);

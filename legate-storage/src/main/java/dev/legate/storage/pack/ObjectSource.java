@@ -21,7 +21,8 @@ public record ObjectSource(
     Path directory,
     ObjectCaches caches,
     Disk disk,
-    Runnable corruptionListener, Runnable bitmapListener) {
+    Runnable corruptionListener,
+    Runnable bitmapListener) {
   public ObjectSource withTables(ObjectTables newTables) {
     return new ObjectSource(newTables, directory, caches, disk, corruptionListener, bitmapListener);
   }

@@ -1,7 +1,5 @@
 package dev.legate.storage.pack;
 
-import dev.legate.core.kv.WriteBuffer;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.common.base.Strings;
@@ -10,12 +8,14 @@ import com.google.protobuf.Parser;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
 import dev.legate.storage.proto.HotObject;
 import dev.legate.storage.proto.ObjectManifest;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.AbbreviatedObjectId;
 import org.eclipse.jgit.lib.AnyObjectId;
@@ -56,7 +56,9 @@ public record ObjectTables(KeyValueReader reader, long projectId) {
     return listIds(HOT_OBJECTS, first, id -> id.startsWith(prefix));
   }
 
-  /** Returns tables that read up to about {@code maxBytes} of the current hot objects from the heap. */
+  /**
+   * Returns tables that read up to about {@code maxBytes} of the current hot objects from the heap.
+   */
   public ObjectTables preloadHotObjects(long maxBytes) {
     var preloaded = new WriteBuffer(reader);
     var totalBytes = new AtomicLong();

@@ -1,9 +1,5 @@
 package dev.legate.storage.pack;
 
-import java.lang.foreign.MemorySegment;
-import java.util.List;
-import java.util.ArrayList;
-import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import dev.legate.storage.io.Spool;
@@ -11,11 +7,14 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.eclipse.jgit.internal.storage.file.PackBitmapIndexWriterV1;
+import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;

@@ -1,6 +1,5 @@
 package dev.legate.testing.benchmark;
 
-import dev.legate.testing.benchmark.storage.StoreBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
@@ -17,6 +16,7 @@ import dev.legate.testing.benchmark.push.WarmUpBenchmark;
 import dev.legate.testing.benchmark.storage.FetchBenchmark;
 import dev.legate.testing.benchmark.storage.IngestBenchmark;
 import dev.legate.testing.benchmark.storage.ReadBenchmark;
+import dev.legate.testing.benchmark.storage.StoreBenchmark;
 import dev.legate.testing.benchmark.web.FeatureBenchmark;
 import dev.legate.testing.benchmark.web.PageBenchmark;
 import java.time.Duration;
@@ -37,7 +37,8 @@ import picocli.CommandLine.ScopeType;
       PageBenchmark.class,
       FeatureBenchmark.class,
       ThroughputBenchmark.class,
-      IngestBenchmark.class, StoreBenchmark.class,
+      IngestBenchmark.class,
+      StoreBenchmark.class,
       ReadBenchmark.class,
       FetchBenchmark.class,
       ReviewBenchmark.class,

@@ -1,10 +1,8 @@
 package dev.legate.testing.benchmark.storage;
 
-import java.nio.file.NoSuchFileException;
-import dev.legate.cli.local.Polling;
-import java.time.Duration;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
+import dev.legate.cli.local.Polling;
 import dev.legate.core.Outcome;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardStateMachine;
@@ -25,7 +23,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.eclipse.jgit.lib.ObjectId;

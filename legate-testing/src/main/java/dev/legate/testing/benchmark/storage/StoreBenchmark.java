@@ -1,13 +1,10 @@
 package dev.legate.testing.benchmark.storage;
 
-import dev.legate.testing.benchmark.Latencies;
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Streams;
 import com.google.common.io.CountingOutputStream;
-import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.legate.cli.local.Polling;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.workload.SourceCommit;
 import dev.legate.testing.benchmark.workload.Zipf;
 import dev.legate.testing.client.PackBuilder;
@@ -18,9 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -36,7 +31,8 @@ import picocli.CommandLine.Option;
 /** Measures what sustained small pushes cost one node's store, background work included. */
 @Command(
     name = "store",
-    description = "CPU time and disk writes for each push, with repacking, in process. Needs Linux.")
+    description =
+        "CPU time and disk writes for each push, with repacking, in process. Needs Linux.")
 public final class StoreBenchmark implements Callable<Integer> {
   private static final int MONOREPO_FILE_COUNT = 5000;
   private static final int MONOREPO_BRANCH_COUNT = 200;
@@ -84,7 +80,8 @@ public final class StoreBenchmark implements Callable<Integer> {
     int fileCount = Math.max(20, MONOREPO_FILE_COUNT / rank);
     var pack = new PackBuilder();
     SourceCommit tip = SourceCommit.generateHistory(pack, fileCount, fileCount / 10, random);
-    ObjectPayload payload = shard.ingestPack(rank, new ByteArrayInputStream(pack.build()), tip.id());
+    ObjectPayload payload =
+        shard.ingestPack(rank, new ByteArrayInputStream(pack.build()), tip.id());
     List<SourceCommit> tips = new ArrayList<>();
     for (int index = 0; index < Math.max(4, MONOREPO_BRANCH_COUNT / rank); index++) {
       tips.add(tip);
@@ -117,10 +114,12 @@ public final class StoreBenchmark implements Callable<Integer> {
         (LocalShard.readRepackCpuNanos() - repackNanosBefore) / 1000 / pushCount,
         (LocalShard.readCompactionCpuNanos() - databaseNanosBefore) / 1000 / pushCount,
         (readWrittenBytes() - writtenBytesBefore) / pushCount);
-    System.out.printf("%s: apply: %s, max=%.1f ms%n", name, applyLatencies, applyLatencies.getMillis(100));
+    System.out.printf(
+        "%s: apply: %s, max=%.1f ms%n", name, applyLatencies, applyLatencies.getMillis(100));
   }
 
-  private void pushCommit(LocalShard shard, Project project, Latencies applyLatencies) throws IOException {
+  private void pushCommit(LocalShard shard, Project project, Latencies applyLatencies)
+      throws IOException {
     int index = project.branchPopularity().drawIndex();
     SourceCommit parent = project.tips().get(index);
     var builder = new PackBuilder();
@@ -129,8 +128,15 @@ public final class StoreBenchmark implements Callable<Integer> {
     long startNanos = threads.getCurrentThreadCpuTime();
     ObjectPayload payload = shard.ingestPack(project.id(), pack, commit.id());
     long ingestedNanos = threads.getCurrentThreadCpuTime();
-    applyLatencies.measureFrom(System.nanoTime(), () -> shard.updateRef(
-        project.id(), "refs/heads/topic-" + index, parent.id().name(), commit.id(), payload));
+    applyLatencies.measureFrom(
+        System.nanoTime(),
+        () ->
+            shard.updateRef(
+                project.id(),
+                "refs/heads/topic-" + index,
+                parent.id().name(),
+                commit.id(),
+                payload));
     applyNanos += threads.getCurrentThreadCpuTime() - ingestedNanos;
     ingestNanos += ingestedNanos - startNanos;
     project.tips().set(index, commit);
@@ -157,8 +163,7 @@ public final class StoreBenchmark implements Callable<Integer> {
 
   private static void writeClone(LocalShard shard, Project project, OutputStream output)
       throws IOException {
-    Set<ObjectId> tips =
-        project.tips().stream().map(SourceCommit::id).collect(Collectors.toSet());
+    Set<ObjectId> tips = project.tips().stream().map(SourceCommit::id).collect(Collectors.toSet());
     var config = new PackConfig();
     config.setDeltaCompress(false);
     try (var writer = new PackWriter(config, shard.store.objects(project.id()).newReader())) {
