@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public final class Disk {
   /** Large files are synced this often, which bounds the dirty pages that delay the Raft log. */
-  public static final long SYNC_INTERVAL_BYTES = 32 << 20;
+  public static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
 
