@@ -25,5 +25,10 @@ The history checker saw, once in about 400,000 operations, a refusal for a push 
 When a reused connection breaks before any response byte, libcurl silently sends the request again; the
 node had died after the commit, and the next one refused the duplicate. Accepting "already at the new
 ID" would not do: a repeat can also be refused because the link has gone down meanwhile. The
-advertisement now closes its connection, and the response begins before the commit. That costs a second
-connection for each push, and with HTTPS a second handshake, which was not measured.
+response now begins before the commit, which covers the death of a node but not that of a proxy.
+
+For the rest, we first closed the connection after the advertisement, because libcurl never repeats on a new one.
+That added [40% to a push over HTTPS](push-transports.md), and HAProxy dropped the header anyway. Now the roles are
+reversed: only a push that starts a connection can be a repeat. Its refusal is reported as an unknown outcome.
+The checker's author noticed that a repeat could still apply twice if somebody reverted the ref in between, so it
+is also compared with the ref's last five minutes.
