@@ -1,5 +1,10 @@
 package dev.legate.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -219,6 +224,30 @@ class RecoveryTest {
     site.start("b", "c");
 
     assertNodesRead("new", "a", "b", "c");
+  }
+
+  @Test
+  void logStaysOpenWhileItsWorkerIsBlocked() throws Exception {
+    String injectionPoint = "SegmentedRaftLogWorker.runWorker";
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    site.stop("c");
+    CodeInjectionForTesting.put(injectionPoint, (_, _, _) -> unblocked.join());
+    try {
+      site.start("c");
+      TestSite.waitUntil(() -> unblocked.getNumberOfDependents() > 0);
+      Future<?> stop = CompletableFuture.runAsync(() -> site.stop("c"));
+
+      // Unpatched, Ratis frees the worker's buffer and returns after 3 s.
+      assertThatThrownBy(() -> stop.get(5, SECONDS)).isInstanceOf(TimeoutException.class);
+      unblocked.complete(true);
+      stop.get();
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+      unblocked.complete(true);
+    }
+    site.start("c");
+
+    assertNodesRead("old", "c");
   }
 
   @Test
