@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import java.util.Objects;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.MemberStatus;
@@ -32,9 +33,12 @@ public final class LeaderDuties {
    */
   private static final Duration HEALTHY_TIME_BEFORE_TRANSFER = Duration.ofSeconds(10);
 
+  /** At each check, the successor must have applied what was committed at the previous one. */
+  private record ScheduledTransfer(Deadline start, long commitIndex) {}
+
   private final NodeContext context;
   private final ShardRegistry shards;
-  private final Map<Integer, Deadline> scheduledTransfers = new HashMap<>();
+  private final Map<Integer, ScheduledTransfer> scheduledTransfers = new HashMap<>();
 
   public LeaderDuties(NodeContext context, ShardRegistry shards) {
     this.context = context;
@@ -117,7 +121,7 @@ public final class LeaderDuties {
     }
     members.stream()
         .filter(node -> !desired.contains(node) && !node.equals(context.nodeName()))
-        .min(Comparator.comparing(node -> isUpToDate(shardId, status, node)))
+        .min(Comparator.comparing(node -> findSuccessorStatus(shardId, status, node).isPresent()))
         .ifPresent(members::remove);
     joining.ifPresent(members::add);
     group.changeMembers(members, MEMBERSHIP_CHANGE_TIMEOUT);
@@ -125,16 +129,21 @@ public final class LeaderDuties {
 
   private void balanceLeadership(int shardId, ConsensusGroup group, MemberStatus status)
       throws IOException {
-    Optional<String> successor =
+    ScheduledTransfer transfer =
+        Objects.requireNonNullElseGet(
+            scheduledTransfers.remove(shardId),
+            () -> new ScheduledTransfer(Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), 0));
+    Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
-            .filter(node -> !node.equals(context.nodeName()) && isUpToDate(shardId, status, node));
+            .flatMap(node -> findSuccessorStatus(shardId, status, node))
+            .filter(member -> member.getAppliedIndex() >= transfer.commitIndex());
     if (successor.isEmpty()) {
-      scheduledTransfers.remove(shardId);
-    } else if (scheduledTransfers
-        .computeIfAbsent(shardId, _ -> Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER))
-        .isExpired()) {
-      scheduledTransfers.remove(shardId);
-      group.transferLeadership(successor.get());
+      return;
+    }
+    if (transfer.start().isExpired()) {
+      group.transferLeadership(successor.get().getNode());
+    } else {
+      scheduledTransfers.put(shardId, new ScheduledTransfer(transfer.start(), status.getCommitIndex()));
     }
   }
 
@@ -142,25 +151,25 @@ public final class LeaderDuties {
       int shardId, ConsensusGroup group, MemberStatus status, List<String> candidates)
       throws IOException {
     List<String> others = new ArrayList<>(candidates);
-    others.remove(context.nodeName());
     Collections.shuffle(others);
     for (String node : others) {
-      if (isUpToDate(shardId, status, node)) {
+      if (findSuccessorStatus(shardId, status, node).isPresent()) {
         group.transferLeadership(node);
         return;
       }
     }
   }
 
-  private boolean isUpToDate(int shardId, MemberStatus leader, String node) {
+  /** Returns the status of {@code node} if it is another member that could lead. */
+  private Optional<MemberStatus> findSuccessorStatus(int shardId, MemberStatus leader, String node) {
     return context
         .consensus()
         .tryFetchStatus(node, shardId)
         .filter(member ->
-            member.getRecovered()
+            !node.equals(context.nodeName())
+                && member.getRecovered()
                 && !member.getDraining()
-                && member.getAppliedIndex() >= leader.getAppliedIndex() - MAX_SUCCESSOR_LAG_ENTRIES)
-        .isPresent();
+                && member.getAppliedIndex() >= leader.getAppliedIndex() - MAX_SUCCESSOR_LAG_ENTRIES);
   }
 
   private List<String> listDesiredMembers(int shardId) {
