@@ -25,6 +25,26 @@ For the operator's override we first planned a jump in the term, on which the ot
 discard their state. Then a restore run by mistake on one node of a live site would have erased the
 other two. A lineage ID makes the two sides ignore each other instead.
 
+## Two old disks
+
+Stop C, commit on A and B, and roll both back. The write is on no disk, and the comparison passed, because old logs
+look like those of members that were merely behind. Waiting is still better, since the operator may have the
+current disks. That needs evidence from C.
+
+| Evidence | Verdict |
+|---|---|
+| C has a committed entry that both lack | Proves only one rollback; the other member may have lagged. |
+| The commit index that C last saw at each member | Misses a shard that was idle between the copy and C's stop. |
+| A count of starts | Misses a snapshot of a running machine. |
+| A counter that each recovered member syncs every two seconds, and the others remember | Chosen (`DiskGenerations`). It costs one small file write for all of a node's shards. |
+
+The counter stands still during recovery, or an old disk would overtake what C remembers while C is down. A node
+keeps what it witnessed after a shard has moved away: two old disks that still name it as a member would otherwise
+take it for one that was wiped, and restart the shard's old history.
+
+A copy taken after C's last contact remains undetectable. The three disks are then exactly those of a site that
+lost power at that moment.
+
 ## What reading Ratis 3.3.1 found
 
 | Finding | Response |
@@ -37,7 +57,9 @@ other two. A lineage ID makes the two sides ignore each other instead.
 | The directory of a new segment is not synced. | Synced in the state machine's flush hook. |
 | After a restart, whatever is in the page cache counts as flushed. | The open segment is rewritten before the member opens. |
 | `NotLeaderException` also fails entries that are already in the log. | Treated as an unknown outcome, and retried under the same batch number. |
-| A leader commits only what it has flushed itself, and keeps sending heartbeats while its disk hangs. | It gives up after 5 s. |
+| A leader commits only what it has flushed itself, and keeps sending heartbeats while its disk hangs. | `StallDetector` transfers leadership once a quorum is ahead of the leader. Closing the member after 5 s, the first response, is now the fallback: it also fired when every disk was slow. |
+| A closing log frees its write buffer after 3 s, even if its worker is still in a system call. | `RatisPatches` makes it wait for the worker. |
+| The applier's wake-up is lost if it arrives just before the wait, for up to 100 ms. Read in the source, not reproduced. | Replaced by a signal that is retained. |
 
 ## What the tests found
 
@@ -50,6 +72,9 @@ The history checker found a permanent outage: both followers needed a snapshot, 
 import one, and the download waited for a confirmed leader, which needed one of them. Any recovered member's
 applied state is committed, so it is now a valid source. A member also keeps its standing as a witness across
 a snapshot; it had been treated like a lost disk.
+
+With an injected hang of `fsync`, a large push to an idle shard never ended: it waited for the leader's copy of the
+pack, and no log entry revealed the stall. That wait is now bounded by the time that the majority took.
 
 gRPC kept failing calls to a node that had just started, from its cached connection failure. Channels
 now dial again on the next call.

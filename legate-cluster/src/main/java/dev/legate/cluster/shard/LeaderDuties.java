@@ -1,6 +1,5 @@
 package dev.legate.cluster.shard;
 
-import java.util.Objects;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.MemberStatus;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -143,7 +143,8 @@ public final class LeaderDuties {
     if (transfer.start().isExpired()) {
       group.transferLeadership(successor.get().getNode());
     } else {
-      scheduledTransfers.put(shardId, new ScheduledTransfer(transfer.start(), status.getCommitIndex()));
+      scheduledTransfers.put(
+          shardId, new ScheduledTransfer(transfer.start(), status.getCommitIndex()));
     }
   }
 
@@ -161,7 +162,8 @@ public final class LeaderDuties {
   }
 
   /** Returns the status of {@code node} if it is another member that could lead. */
-  private Optional<MemberStatus> findSuccessorStatus(int shardId, MemberStatus leader, String node) {
+  private Optional<MemberStatus> findSuccessorStatus(
+      int shardId, MemberStatus leader, String node) {
     return context
         .consensus()
         .tryFetchStatus(node, shardId)
@@ -169,7 +171,8 @@ public final class LeaderDuties {
             !node.equals(context.nodeName())
                 && member.getRecovered()
                 && !member.getDraining()
-                && member.getAppliedIndex() >= leader.getAppliedIndex() - MAX_SUCCESSOR_LAG_ENTRIES);
+                && member.getAppliedIndex()
+                    >= leader.getAppliedIndex() - MAX_SUCCESSOR_LAG_ENTRIES);
   }
 
   private List<String> listDesiredMembers(int shardId) {

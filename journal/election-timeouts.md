@@ -1,0 +1,39 @@
+# Election timeouts and a hang at start-up
+
+## Starved machines
+
+Six nodes on two cores deposed leaders that were only waiting for a core, and the backlog scenario failed. The first
+fix gave small local clusters a timeout of 1 s. It did nothing for a real site under load, and made their failover slow.
+
+| Option | Verdict |
+|---|---|
+| Double the timeout after each election | A real failure would lengthen the next failover. Not built. |
+| Measure only the node's own scheduling delay | A healthy follower would still depose a starved leader on another machine. Not built. |
+| Measure that and the delay of heartbeats, and ignore the two worst of the last 30 seconds | Chosen (`ElectionTimeout`). One pause or cut changes nothing. |
+
+Ratis's follower sleeps for a whole timeout and cannot be woken, so a longer timer would also delay the replacement
+of a killed leader. The timer therefore stays short, and we withhold the pre-vote while the leader is within the
+adapted timeout and its port does not refuse connections. Only a candidate's and a leader's timers grow. Ratis's
+own pause monitor, which deposed a leader after any pause of 600 ms, is off.
+
+With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed. In its three minutes the logs
+showed 23 new leaders: 14 in the first 40 s, which is one for each shard, and 9 within 20 s about a minute later.
+
+## The hang
+
+One 2-core node in about 400 hung at start-up. Both carrier threads were blocked, and the monitor of the JDK's
+cleaner list had waiters but no owner.
+
+Our first guess was that pinned threads waited for that monitor behind an unmounted virtual thread. A test of that
+arrangement did not hang. It takes three parties:
+
+1. A virtual thread waits for the monitor, is chosen as the successor, and needs a carrier.
+2. A platform thread waits behind it, without a timeout, while it loads a class.
+3. Every carrier is pinned by a virtual thread that waits for that class.
+
+`CarrierWatchdogTest` builds this, and hung in three of three runs without the watchdog on JDK 25.0.3. It matches
+what we saw on the node, which we could not make hang again. More carriers only need more threads in step 3.
+
+Raising the scheduler's parallelism afterwards had not helped, because `ForkJoinPool` starts a worker only for a
+task that finds its queue empty. `CarrierWatchdog` instead starts threads that run the queued tasks through
+`awaitQuiescence`, when a probe does not run and the carriers use no CPU time.
