@@ -1,5 +1,6 @@
 package dev.legate.federation.site;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -10,9 +11,10 @@ import java.io.UncheckedIOException;
 public final class Messages {
   private Messages() {}
 
-  public static <M> M parse(Parser<M> parser, ByteString bytes) {
+  /** The message's byte fields share the memory of {@code bytes}. */
+public static <M> M parse(Parser<M> parser, ByteString bytes) { CodedInputStream input = bytes.newCodedInput(); input.enableAliasing(true);
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

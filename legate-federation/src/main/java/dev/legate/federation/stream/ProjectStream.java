@@ -1,5 +1,7 @@
 package dev.legate.federation.stream;
 
+import java.util.ArrayList;
+import com.google.common.collect.Streams;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -56,7 +58,10 @@ final class ProjectStream implements AutoCloseable {
   /** Replaces the payload of a record for which the peer lacked objects or files. */
   private record Repair(long position, ObjectPayload payload) {}
 
-  private final StreamContext context;
+  /** What a batch sends. Backlog drops its payloads while it waits for credit, and reads them again. */
+private record Content(List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {}
+
+private final StreamContext context;
   private final LocalSite site;
   private final FlowControl flowControl;
   private final StreamKey key;
@@ -119,8 +124,9 @@ final class ProjectStream implements AutoCloseable {
         Batch batch = next.get();
         boolean live = isLive(batch);
         flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
-        filesSent = CompletableFuture.allOf(filesSent, sendFiles(route, batch, live));
-        deliveries.add(startDelivery(route, batch, live, filesSent, acknowledged));
+        Content content = readContent(batch, live);
+ filesSent = CompletableFuture.allOf(filesSent, FileTransfer.sendAll(site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live)));
+ deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
           linger();
@@ -172,18 +178,15 @@ final class ProjectStream implements AutoCloseable {
             && batch.countBytes() <= MAX_LIVE_BYTES);
   }
 
-  private CompletableFuture<Void> sendFiles(Route route, Batch batch, boolean live) {
-    List<StoredFile> files =
-        site.readStale(
-            key.projectId(),
-            view ->
-                batch.records().stream()
-                    .filter(logged ->
-                        findRepair(logged).isPresent() || !wasForwardedByPeer(logged.record()))
-                    .flatMap(logged -> getPayload(view, logged).getFilesList().stream())
-                    .toList());
-    return FileTransfer.sendAll(
-        site, route, files, byteCount -> acquireChunkPermit(byteCount, live));
+  private Content readContent(Batch batch, boolean live) {
+    Delivery delivery = readDelivery(batch);
+    List<StoredFile> files = new ArrayList<>();
+    Streams.forEachPair(batch.records().stream(), delivery.getRecordsList().stream(), (logged, delivered) -> {
+      if (findRepair(logged).isPresent() || !wasForwardedByPeer(logged.record())) {
+        files.addAll(delivered.getObjects().getFilesList());
+      }
+    });
+    return new Content(files, delivery.getSerializedSize(), live ? Optional.of(delivery) : Optional.empty());
   }
 
   /** Returns whether the peer sent the record's files here, and so need not get them back. */
@@ -204,15 +207,14 @@ final class ProjectStream implements AutoCloseable {
   }
 
   private CompletableFuture<Void> startDelivery(
-      Route route, Batch batch, boolean live, Future<Void> filesSent, VersionVector acknowledged) {
-    Permit permit = live ? Permit.UNLIMITED : flowControl.acquireBacklog(flow, computeCost(batch));
+      Route route, Batch batch, Content content, Future<Void> filesSent, VersionVector acknowledged) { boolean live = content.liveDelivery().isPresent(); long costBytes = content.deliveryBytes() + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
+    Permit permit = live ? Permit.UNLIMITED : flowControl.acquireBacklog(flow, costBytes);
     CompletableFuture<Void> completion =
         site.tasks()
             .runAsync(() -> {
               DeliveryResult result;
               try (permit) {
-                Tasks.await(filesSent);
-                Delivery delivery = readDelivery(batch);
+                Tasks.await(filesSent); Delivery delivery = content.liveDelivery().orElseGet(() -> readDelivery(batch));
                 context.meters().countBytes(delivery.getSerializedSize());
                 result =
                     live
@@ -225,10 +227,7 @@ final class ProjectStream implements AutoCloseable {
     return completion;
   }
 
-  private long computeCost(Batch batch) {
-    return readDelivery(batch).getSerializedSize()
-        + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
-  }
+  
 
   private Delivery readDelivery(Batch batch) {
     try (ProjectHandle project = site.cluster().readStale(key.projectId())) {
