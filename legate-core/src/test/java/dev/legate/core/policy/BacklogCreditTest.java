@@ -6,7 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BacklogCreditTest {
-  private static final long LINK_RATE = 25_000_000;
+  private static final long LINK_RATE = 25_000_000; private static final int WRITES_PER_INTERVAL = 35;
 
   private final CongestionDetector detector = new CongestionDetector();
   private BacklogCredit credit = BacklogCredit.INITIAL;
@@ -14,14 +14,14 @@ class BacklogCreditTest {
   @BeforeEach
   void measureBaseline() {
     detector.addSample(5_000);
-    detector.closeInterval(false);
+    detector.closeInterval(false, true);
   }
 
   @Test
-  void growsToJustAboveTheRateOfTheLink() {
+  void growsToAtMostTwiceTheRateOfTheLink() {
     runIntervals(20, 6_000);
 
-    assertThat(credit.bytesPerSecond()).isBetween(LINK_RATE, LINK_RATE * 3 / 2);
+    assertThat(credit.bytesPerSecond()).isBetween(LINK_RATE, LINK_RATE * 2);
   }
 
   @Test
@@ -42,12 +42,31 @@ class BacklogCreditTest {
     assertThat(credit.bytesPerSecond()).isGreaterThan(LINK_RATE);
   }
 
+  @Test
+  void ignoresAShortPauseEveryFewSeconds() {
+    for (int i = 0; i < 20; i++) {
+      runIntervals(4, 6_000);
+      addSamples(4, 50_000);
+      runIntervals(1, 6_000);
+    }
+    assertThat(credit.bytesPerSecond()).isEqualTo(LINK_RATE * 2);
+  }
+
+  @Test
+  void halvesTheRateInUseAfterOneLongStall() {
+    runIntervals(20, 6_000);
+    runIntervals(1, 900_000);
+    assertThat(credit.bytesPerSecond()).isLessThan(LINK_RATE * 55 / 100);
+  }
+
   private void runIntervals(int count, long latencyMicros) {
     for (int i = 0; i < count; i++) {
-      detector.addSample(latencyMicros);
-      credit =
-          credit.advance(
-              Math.min(credit.bytesPerSecond(), LINK_RATE), detector.closeInterval(true));
+      addSamples(WRITES_PER_INTERVAL, latencyMicros);
+      credit = credit.advance(Math.min(credit.bytesPerSecond(), LINK_RATE), detector.closeInterval(true, true));
     }
+  }
+
+  private void addSamples(int count, long latencyMicros) {
+    for (int i = 0; i < count; i++) { detector.addSample(latencyMicros); }
   }
 }

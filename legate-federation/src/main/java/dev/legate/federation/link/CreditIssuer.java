@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.policy.BacklogCredit;
 import dev.legate.core.policy.CongestionDetector;
@@ -10,27 +11,30 @@ import java.util.concurrent.TimeUnit;
 
 /** The receiver's side of flow control: turns the latency of local writes into credits. */
 public final class CreditIssuer {
-  private final CongestionDetector detector = new CongestionDetector();
+  private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(3);
+
+private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
-  private boolean receivingBacklog;
-  private boolean congested;
+  /** Spans several intervals, because a late heartbeat can leave one without any. */
+private Deadline backlogEnd = Deadline.after(Duration.ZERO);
+   private int congestionLevel;
 
   public synchronized void recordWriteLatency(Duration latency) {
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
   }
 
-  synchronized void closeInterval() {
-    congested = detector.closeInterval(receivingBacklog);
-    receivingBacklog = false;
+  synchronized void closeInterval(boolean connected) {
+    congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
+    
   }
 
   /** Returns the rate that {@code sender} may use until its next heartbeat. */
   synchronized long issueCredit(NodeIdentity sender, long achievedBytesPerSecond) {
-    receivingBacklog |= achievedBytesPerSecond > 0;
+    if (achievedBytesPerSecond > 0) { backlogEnd = Deadline.after(BACKLOG_TIMEOUT); }
     BacklogCredit credit =
         credits
             .getOrDefault(sender, BacklogCredit.INITIAL)
-            .advance(achievedBytesPerSecond, congested);
+            .advance(achievedBytesPerSecond, congestionLevel);
     credits.put(sender, credit);
     return credit.bytesPerSecond();
   }

@@ -243,11 +243,11 @@ public final class PeerLink {
   private synchronized void recordContact() {
     lastContactTime = site.clock().instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
-    OptionalDouble credit =
-        streamContacts().mapToLong(last -> last.reply().getCreditBytesPerSecond()).average();
+    // The harmonic mean, because the unused credit of other nodes would hide one congested node.
+OptionalDouble secondsPerByte = streamContacts().mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond()).average();
     Optional<Duration> roundTripTime = findRoundTripTime();
-    if (credit.isPresent() && roundTripTime.isPresent()) {
-      flowControl.applyCredit((long) credit.getAsDouble(), roundTripTime.get());
+    if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {
+      flowControl.applyCredit((long) (1 / secondsPerByte.getAsDouble()), roundTripTime.get());
     }
   }
 

@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ProjectStream implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ProjectStream.class);
-  private static final int MAX_DELIVERIES_IN_FLIGHT = 32;
+  private static final int MAX_DELIVERIES_IN_FLIGHT = 96;
   private static final Duration LINGER_TIME = Duration.ofMillis(25);
 
   /** An older record is backlog, and needs the receiver's credit. */
