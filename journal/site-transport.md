@@ -40,3 +40,38 @@ The plan was to stop a project whenever the handshake shows a rollback. A site t
 peer's records has just one history, and stopping the catalog there would freeze every user and
 permission. In that case the peer sends the records again and an alert is raised. A project stops
 only when the site lost records of its own.
+
+## One node without the link
+
+Such a node stalled the streams of the shards that it led, and refused the forwards of its own
+clients. Handing its shards over would have cured only the first, and would have fought the leader
+balancer. It now relays through another node of its site. Heartbeats take the relay too, so
+"connected" still means an answer from the peer, and a whole cut is noticed no later than before.
+They start when direct answers are overdue, before the link times out, so the node never reports a
+cut in between.
+
+## A repeat during a cut
+
+A forward that ended as unknown was followed by a repeat that was refused as disconnected, and then
+took effect after all.
+
+| Option | Why not |
+|---|---|
+| Answer 504 to every request with a key during a cut | The web pages send a key with each form, so no vote would be refused clearly or kept as a draft. |
+| Store the attempt when it ends as unknown | The client may repeat earlier, or the node may crash. |
+| Store the attempt before sending it | Chosen. Only a forward with an `Idempotency-Key` pays for the extra commit. |
+
+The owner's refusal of a repeat does not settle the matter by itself: TCP may still deliver the first
+attempt. So the repeat names the unanswered attempts, and the owner stores them as superseded. An
+attempt whose handler is already running at that moment is not stopped.
+
+## Restores
+
+The history checker found that a restored site answered reads from its backup while it recovered: 126
+stale reads in three restores. It now refuses them.
+
+A site without peers cannot derive a safe incarnation. There are only 20, so neither a clock nor a
+random number gives an unused one, and a counter written into the archive would miss its copies. The
+operator therefore states the number of earlier restores. That is an option of `site recover`, not of
+`backup restore`, because every node must restore the same bytes, and because a primary may learn only
+afterwards that its last replica is gone.
