@@ -1,5 +1,7 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Iterables;
+import java.util.function.ToIntFunction;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
@@ -62,7 +64,7 @@ public final class PeerLink {
   /** Expires before the link times out, so that a relay is ready by then. */
   private volatile Deadline directReplyDeadline;
 
-  private volatile boolean relayed;
+  private volatile boolean relayed; private volatile int localNodeIndex;
   private volatile boolean closed;
 
   PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
@@ -120,7 +122,10 @@ public final class PeerLink {
         && (settlingDeadline.isExpired() || nodes.stream().allMatch(PeerNode::isReady));
   }
 
-  /** Adopts the start of a cut that began before this node did. */
+  /** Sends the requests that wait to share a call. */
+public void flushBatches() { nodes.forEach(node -> node.batcher().flush()); }
+
+/** Adopts the start of a cut that began before this node did. */
   public synchronized void backdateDisconnection(Instant since) {
     if (firstContact.getCount() > 0) {
       state = new PeerState(peer, false, since, Duration.ZERO);
@@ -148,7 +153,15 @@ public final class PeerLink {
   }
 
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
-  Optional<PeerNode> selectNode(long projectId) {
+  Optional<PeerNode> selectNode(long projectId) { return selectNode(projectId, node -> Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()); }
+
+  /** Returns the same node for as many projects as it holds, and another one on each local node. */
+  Optional<PeerNode> selectBatchingNode(long projectId) {
+    int firstIndex = localNodeIndex;
+    return selectNode(projectId, node -> -Math.floorMod(nodes.indexOf(node) - firstIndex, nodes.size()));
+  }
+
+  private Optional<PeerNode> selectNode(long projectId, ToIntFunction<PeerNode> preference) {
     String holder = holdersByProject.getIfPresent(projectId);
     return nodes.stream()
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
@@ -156,8 +169,7 @@ public final class PeerLink {
             Comparator.comparing(PeerNode::isReady)
                 .thenComparing(PeerNode::isDirect)
                 .thenComparing(node -> node.name().equals(holder))
-                .thenComparingInt(node ->
-                    Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
+                .thenComparingInt(preference));
   }
 
   void rememberHolder(long projectId, String nodeName) {
@@ -241,7 +253,7 @@ public final class PeerLink {
   }
 
   private synchronized void recordContact() {
-    lastContactTime = site.clock().instant();
+    localNodeIndex = Iterables.indexOf(site.cluster().listNodes(), node -> node.name().equals(site.cluster().nodeName())); lastContactTime = site.clock().instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
 OptionalDouble secondsPerByte = streamContacts().mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond()).average();

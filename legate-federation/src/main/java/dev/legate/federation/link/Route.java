@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import java.util.function.Function;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.federation.SiteMethod;
@@ -38,21 +39,30 @@ public final class Route {
 
   /** Sends a request whose latency matters. */
   public <Q extends Message, R extends Message> R send(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES);
+    return exchange(method, request, envelope -> node.sendRequest(envelope, isLarge(envelope))); }
+
+  /** Sends an idempotent request that needs no earlier file, possibly in one call with others. */
+  public <Q extends Message, R extends Message> R sendBatched(SiteMethod<Q, R> method, Q request) {
+    return isLarge(request) ? send(method, request) : link.selectBatchingNode(projectId).map(target -> new Route(site, link, target, projectId)).orElse(this).exchangeInBatch(method, request);
   }
 
   /** Sends a request over the next of the bulk connections. */
   public <Q extends Message, R extends Message> R sendBulk(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, true);
+    return exchange(method, request, envelope -> node.sendRequest(envelope, /* bulk= */ true)); }
+
+  private static boolean isLarge(Message request) { return request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES; }
+
+  private <Q extends Message, R extends Message> R exchangeInBatch(SiteMethod<Q, R> method, Q request) {
+    return exchange(method, request, node.batcher()::sendRequest);
   }
 
   private <Q extends Message, R extends Message> R exchange(
-      SiteMethod<Q, R> method, Q request, boolean bulk) {
+      SiteMethod<Q, R> method, Q request, Function<SiteRequest, SiteResponse> call) {
 
     // Read first: once the request is sent, only its handler may throw a refusal.
     int peerIncarnation = site.getIncarnation(link.peer());
     SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
-    SiteResponse response = node.sendRequest(envelope, bulk);
+    SiteResponse response = call.apply(envelope);
     if (response.getIncarnation() < peerIncarnation) {
       throw new OutcomeUnknownException(
           "%s answered as its replaced incarnation %d"

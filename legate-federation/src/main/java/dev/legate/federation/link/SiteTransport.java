@@ -1,5 +1,10 @@
 package dev.legate.federation.link;
 
+import java.util.concurrent.CompletableFuture;
+import dev.legate.federation.site.Tasks;
+import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.time.Duration;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -29,7 +34,10 @@ public final class SiteTransport {
               SiteResponse.getDefaultInstance())
           .allowOtherSites();
 
-  /** The other sites that may call a method. */
+  /** Bounds the time for which one stuck project delays the answers for the others in a batch. */
+private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
+
+/** The other sites that may call a method. */
   public enum Callers {
     /** None: only nodes of this site. */
     LOCAL_NODES,
@@ -84,6 +92,19 @@ public final class SiteTransport {
   }
 
   private SiteResponse receive(NodeIdentity caller, SiteRequest request) {
+    return request.getBatchCount() > 0 ? receiveBatch(caller, request.getBatchList()) : receiveRequest(caller, request);
+  }
+
+  private SiteResponse receiveBatch(NodeIdentity caller, List<SiteRequest> requests) {
+    SiteResponse unanswered = SiteResponse.getDefaultInstance();
+    List<CompletableFuture<SiteResponse>> responses = requests.stream()
+        .map(request -> site.tasks().supplyAsync(() -> receiveRequest(caller, request)).exceptionally(_ -> unanswered)).toList();
+    Tasks.await(CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    return SiteResponse.newBuilder().addAllBatch(responses.stream().map(response -> response.getNow(unanswered)).toList()).build();
+  }
+
+  private SiteResponse receiveRequest(NodeIdentity caller, SiteRequest request) {
     if (!caller.site().equals(site.name())) {
       requireAuthorized(caller.site(), request);
       return dispatch(request.toBuilder().setSender(caller.site()).build());

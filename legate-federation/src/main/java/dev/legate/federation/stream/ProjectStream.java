@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 final class ProjectStream implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ProjectStream.class);
   private static final int MAX_DELIVERIES_IN_FLIGHT = 96;
-  private static final Duration LINGER_TIME = Duration.ofMillis(25);
+  private static final Duration LINGER_TIME = Duration.ofMillis(8);
 
   /** An older record is backlog, and needs the receiver's credit. */
   private static final long MAX_LIVE_AGE_MILLIS = 5_000;
@@ -88,7 +88,7 @@ private final StreamContext context;
   void expedite(long position) {
     urgentPosition.accumulateAndGet(position, Math::max);
     flowControl.setUrgent(flow, true);
-    urgentEvents.release();
+    urgentEvents.release(); context.link().flushBatches();
   }
 
   /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */
@@ -216,10 +216,7 @@ private final StreamContext context;
               try (permit) {
                 Tasks.await(filesSent); Delivery delivery = content.liveDelivery().orElseGet(() -> readDelivery(batch));
                 context.meters().countBytes(delivery.getSerializedSize());
-                result =
-                    live
-                        ? route.send(StreamReceiver.DELIVER, delivery)
-                        : route.sendBulk(StreamReceiver.DELIVER, delivery);
+                result = live ? sendLive(route, batch, delivery) : route.sendBulk(StreamReceiver.DELIVER, delivery);
               }
               handleResult(batch, result, acknowledged);
             });
@@ -228,6 +225,13 @@ private final StreamContext context;
   }
 
   
+
+  private DeliveryResult sendLive(Route route, Batch batch, Delivery delivery) {
+    boolean awaited = batch.records().getFirst().position() <= urgentPosition.get()
+        || batch.records().stream().map(LoggedRecord::record).anyMatch(this::wasForwardedByPeer);
+    return awaited || delivery.getRecordsList().stream().anyMatch(record -> record.getObjects().getFilesCount() > 0)
+        ? route.send(StreamReceiver.DELIVER, delivery) : route.sendBatched(StreamReceiver.DELIVER, delivery);
+  }
 
   private Delivery readDelivery(Batch batch) {
     try (ProjectHandle project = site.cluster().readStale(key.projectId())) {
