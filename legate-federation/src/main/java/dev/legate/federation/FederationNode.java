@@ -14,6 +14,7 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -64,7 +65,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     ProjectWatcher watcher = new ProjectWatcher(site);
     SiteTransport transport = new SiteTransport(site, links);
     streams = new StreamScheduler(site, links, transport, meters);
-    new StreamReceiver(site, watcher).registerMethods(transport);
+    new StreamReceiver(site, watcher, new BacklogGate(credits)).registerMethods(transport);
 
     attempts = new Attempts(site);
     calls =

@@ -22,7 +22,8 @@ public record BacklogCredit(long bytesPerSecond, long congestedRate) {
 
   private static final double FAST_GROWTH_FACTOR = 1.5;
   private static final double SLOW_GROWTH_FACTOR = 1.08;
-  private static final double DECREASE_FACTOR = 0.8; private static final int MAX_DECREASES_PER_INTERVAL = 3;
+  private static final double DECREASE_FACTOR = 0.8;
+  private static final int MAX_DECREASES_PER_INTERVAL = 3;
 
   /** Returns the credit for the next interval, given the rate that the sender achieved. */
   public BacklogCredit advance(long achievedBytesPerSecond, int congestionLevel) {
@@ -30,9 +31,12 @@ public record BacklogCredit(long bytesPerSecond, long congestedRate) {
       return INITIAL;
     }
     if (congestionLevel > 0) {
-// From the rate in use: withdrawing unused credit would relieve nothing.
-double factor = Math.pow(DECREASE_FACTOR, Math.min(congestionLevel, MAX_DECREASES_PER_INTERVAL));
-long reducedRate = Math.max(MINIMUM_RATE, (long) (Math.min(bytesPerSecond, achievedBytesPerSecond) * factor));
+      // From the rate in use: withdrawing unused credit would relieve nothing.
+      double factor =
+          Math.pow(DECREASE_FACTOR, Math.min(congestionLevel, MAX_DECREASES_PER_INTERVAL));
+      long reducedRate =
+          Math.max(
+              MINIMUM_RATE, (long) (Math.min(bytesPerSecond, achievedBytesPerSecond) * factor));
       return new BacklogCredit(reducedRate, reducedRate);
     }
     double growthFactor = bytesPerSecond < congestedRate ? FAST_GROWTH_FACTOR : SLOW_GROWTH_FACTOR;

@@ -1,6 +1,7 @@
 package dev.legate.core.policy;
 
 import java.util.Arrays;
+
 /**
  * Compares the latency of a node's own writes while it receives backlog with their p99 before. It
  * keeps a cumulative sum of the slow writes beyond a tolerated fraction, so that it reacts to a
@@ -32,7 +33,9 @@ public final class CongestionDetector {
 
   public void addSample(long latencyMicros) {
     if (receivingBacklog) {
-      excessSlowCount = Math.max(0, excessSlowCount + (latencyMicros > limitMicros ? 1 : 0) - TOLERATED_SLOW_FRACTION);
+      excessSlowCount =
+          Math.max(
+              0, excessSlowCount + (latencyMicros > limitMicros ? 1 : 0) - TOLERATED_SLOW_FRACTION);
     } else if (connected || baselineCount < BASELINE_SAMPLE_COUNT) {
       // A site that is cut off does less work than it will have to do afterwards.
       baselineMicros[(int) (baselineCount++ % BASELINE_SAMPLE_COUNT)] = latencyMicros;
@@ -57,6 +60,8 @@ public final class CongestionDetector {
 
   private long computeBaselineMicros() {
     long[] sorted = Arrays.stream(baselineMicros).limit(baselineCount).sorted().toArray();
-    return sorted.length == 0 ? DEFAULT_BASELINE_MICROS : sorted[(int) ((sorted.length - 1) * BASELINE_PERCENTILE)];
+    return sorted.length == 0
+        ? DEFAULT_BASELINE_MICROS
+        : sorted[(int) ((sorted.length - 1) * BASELINE_PERCENTILE)];
   }
 }

@@ -6,7 +6,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BacklogCreditTest {
-  private static final long LINK_RATE = 25_000_000; private static final int WRITES_PER_INTERVAL = 35;
+  private static final long LINK_RATE = 25_000_000;
+  private static final int WRITES_PER_INTERVAL = 35;
 
   private final CongestionDetector detector = new CongestionDetector();
   private BacklogCredit credit = BacklogCredit.INITIAL;
@@ -62,11 +63,15 @@ class BacklogCreditTest {
   private void runIntervals(int count, long latencyMicros) {
     for (int i = 0; i < count; i++) {
       addSamples(WRITES_PER_INTERVAL, latencyMicros);
-      credit = credit.advance(Math.min(credit.bytesPerSecond(), LINK_RATE), detector.closeInterval(true, true));
+      credit =
+          credit.advance(
+              Math.min(credit.bytesPerSecond(), LINK_RATE), detector.closeInterval(true, true));
     }
   }
 
   private void addSamples(int count, long latencyMicros) {
-    for (int i = 0; i < count; i++) { detector.addSample(latencyMicros); }
+    for (int i = 0; i < count; i++) {
+      detector.addSample(latencyMicros);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Comparators;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.policy.BacklogCredit;
@@ -7,30 +8,46 @@ import dev.legate.core.policy.CongestionDetector;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** The receiver's side of flow control: turns the latency of local writes into credits. */
 public final class CreditIssuer {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(3);
 
-private final CongestionDetector detector = new CongestionDetector();
+  /** If every delivery of an interval waits this long, backlog arrives faster than it commits. */
+  private static final Duration MAX_STANDING_QUEUE = Duration.ofMillis(100);
+
+  private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
+
   /** Spans several intervals, because a late heartbeat can leave one without any. */
-private Deadline backlogEnd = Deadline.after(Duration.ZERO);
-   private int congestionLevel;
+  private Deadline backlogEnd = Deadline.after(Duration.ZERO);
+
+  private int congestionLevel;
+  private Optional<Duration> shortestBacklogWait = Optional.empty();
 
   public synchronized void recordWriteLatency(Duration latency) {
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
   }
 
+  synchronized void recordBacklogWait(Duration wait) {
+    shortestBacklogWait = Optional.of(Comparators.min(wait, shortestBacklogWait.orElse(wait)));
+  }
+
   synchronized void closeInterval(boolean connected) {
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
-    
+    if (shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
+      congestionLevel++;
+    }
+    shortestBacklogWait = Optional.empty();
   }
 
   /** Returns the rate that {@code sender} may use until its next heartbeat. */
   synchronized long issueCredit(NodeIdentity sender, long achievedBytesPerSecond) {
-    if (achievedBytesPerSecond > 0) { backlogEnd = Deadline.after(BACKLOG_TIMEOUT); }
+    if (achievedBytesPerSecond > 0) {
+      backlogEnd = Deadline.after(BACKLOG_TIMEOUT);
+    }
     BacklogCredit credit =
         credits
             .getOrDefault(sender, BacklogCredit.INITIAL)

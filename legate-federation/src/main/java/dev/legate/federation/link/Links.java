@@ -57,7 +57,11 @@ public final class Links {
     }
     Duration interval = site.config().heartbeatInterval();
     site.tasks().repeat("follow the topology", interval, this::followTopology);
-    site.tasks().repeat("measure congestion", interval, () -> credits.closeInterval(list().stream().allMatch(PeerLink::isConnected)));
+    site.tasks()
+        .repeat(
+            "measure congestion",
+            interval,
+            () -> credits.closeInterval(list().stream().allMatch(PeerLink::isConnected)));
   }
 
   /** Returns the links in the order in which their sites joined. */

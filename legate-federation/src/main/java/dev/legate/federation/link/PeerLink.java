@@ -1,9 +1,8 @@
 package dev.legate.federation.link;
 
-import com.google.common.collect.Iterables;
-import java.util.function.ToIntFunction;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.NodeAddress;
@@ -30,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +64,8 @@ public final class PeerLink {
   /** Expires before the link times out, so that a relay is ready by then. */
   private volatile Deadline directReplyDeadline;
 
-  private volatile boolean relayed; private volatile int localNodeIndex;
+  private volatile boolean relayed;
+  private volatile int localNodeIndex;
   private volatile boolean closed;
 
   PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
@@ -123,9 +124,11 @@ public final class PeerLink {
   }
 
   /** Sends the requests that wait to share a call. */
-public void flushBatches() { nodes.forEach(node -> node.batcher().flush()); }
+  public void flushBatches() {
+    nodes.forEach(node -> node.batcher().flush());
+  }
 
-/** Adopts the start of a cut that began before this node did. */
+  /** Adopts the start of a cut that began before this node did. */
   public synchronized void backdateDisconnection(Instant since) {
     if (firstContact.getCount() > 0) {
       state = new PeerState(peer, false, since, Duration.ZERO);
@@ -153,12 +156,17 @@ public void flushBatches() { nodes.forEach(node -> node.batcher().flush()); }
   }
 
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
-  Optional<PeerNode> selectNode(long projectId) { return selectNode(projectId, node -> Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()); }
+  Optional<PeerNode> selectNode(long projectId) {
+    return selectNode(
+        projectId,
+        node -> Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt());
+  }
 
   /** Returns the same node for as many projects as it holds, and another one on each local node. */
   Optional<PeerNode> selectBatchingNode(long projectId) {
     int firstIndex = localNodeIndex;
-    return selectNode(projectId, node -> -Math.floorMod(nodes.indexOf(node) - firstIndex, nodes.size()));
+    return selectNode(
+        projectId, node -> -Math.floorMod(nodes.indexOf(node) - firstIndex, nodes.size()));
   }
 
   private Optional<PeerNode> selectNode(long projectId, ToIntFunction<PeerNode> preference) {
@@ -253,10 +261,16 @@ public void flushBatches() { nodes.forEach(node -> node.batcher().flush()); }
   }
 
   private synchronized void recordContact() {
-    localNodeIndex = Iterables.indexOf(site.cluster().listNodes(), node -> node.name().equals(site.cluster().nodeName())); lastContactTime = site.clock().instant();
+    localNodeIndex =
+        Iterables.indexOf(
+            site.cluster().listNodes(), node -> node.name().equals(site.cluster().nodeName()));
+    lastContactTime = site.clock().instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
-OptionalDouble secondsPerByte = streamContacts().mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond()).average();
+    OptionalDouble secondsPerByte =
+        streamContacts()
+            .mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
+            .average();
     Optional<Duration> roundTripTime = findRoundTripTime();
     if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {
       flowControl.applyCredit((long) (1 / secondsPerByte.getAsDouble()), roundTripTime.get());

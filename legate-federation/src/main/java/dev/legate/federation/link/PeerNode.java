@@ -43,7 +43,9 @@ final class PeerNode {
   private final RpcChannel controlChannel;
   private final RpcChannel liveChannel;
   private final List<RpcChannel> bulkChannels;
-  private final RequestBatcher batcher = new RequestBatcher(request -> sendRequest(request, /* bulk= */ false)); private final AtomicInteger nextBulkIndex = new AtomicInteger();
+  private final RequestBatcher batcher =
+      new RequestBatcher(request -> sendRequest(request, /* bulk= */ false));
+  private final AtomicInteger nextBulkIndex = new AtomicInteger();
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
 
@@ -67,9 +69,11 @@ final class PeerNode {
     return identity.node();
   }
 
-  RequestBatcher batcher() { return batcher; }
+  RequestBatcher batcher() {
+    return batcher;
+  }
 
-/** Returns the last heartbeat, unless it failed. */
+  /** Returns the last heartbeat, unless it failed. */
   Optional<Contact> findContact() {
     return directContact.or(() -> relayedContact.map(RelayedContact::contact));
   }

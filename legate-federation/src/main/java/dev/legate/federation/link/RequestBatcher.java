@@ -1,18 +1,19 @@
 package dev.legate.federation.link;
 
-import dev.legate.core.RefusedException;
-import java.util.function.Function;
-import dev.legate.cluster.rpc.RpcException;
-import dev.legate.federation.proto.SiteRequest;
-import java.util.concurrent.CountDownLatch;
-import dev.legate.federation.site.Tasks;
-import org.jspecify.annotations.Nullable;
-import dev.legate.federation.proto.SiteResponse;
-import java.util.List;
-import java.time.Duration;
-import dev.legate.cluster.concurrent.Deadline;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.core.RefusedException;
+import dev.legate.federation.proto.SiteRequest;
+import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.Tasks;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets small idempotent requests to one node share a call. A request waits only if another call
  * left less than {@link #CALL_INTERVAL} ago. The first caller of a batch sends it.
@@ -58,7 +59,9 @@ final class RequestBatcher {
     }
     List<SiteResponse> responses = Tasks.await(batch.responses);
     // A call of its own reports the request's failure, and delays no other request.
-    return index < responses.size() && !responses.get(index).getNode().isEmpty() ? responses.get(index) : call.apply(request);
+    return index < responses.size() && !responses.get(index).getNode().isEmpty()
+        ? responses.get(index)
+        : call.apply(request);
   }
 
   /** Sends the waiting requests now. */

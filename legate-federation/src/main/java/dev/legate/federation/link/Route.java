@@ -1,6 +1,5 @@
 package dev.legate.federation.link;
 
-import java.util.function.Function;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.federation.SiteMethod;
@@ -8,6 +7,7 @@ import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
+import java.util.function.Function;
 
 /**
  * Sends one project's requests to one node of a peer, so that a record finds the files that were
@@ -39,20 +39,30 @@ public final class Route {
 
   /** Sends a request whose latency matters. */
   public <Q extends Message, R extends Message> R send(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, envelope -> node.sendRequest(envelope, isLarge(envelope))); }
+    return exchange(method, request, envelope -> node.sendRequest(envelope, isLarge(envelope)));
+  }
 
   /** Sends an idempotent request that needs no earlier file, possibly in one call with others. */
   public <Q extends Message, R extends Message> R sendBatched(SiteMethod<Q, R> method, Q request) {
-    return isLarge(request) ? send(method, request) : link.selectBatchingNode(projectId).map(target -> new Route(site, link, target, projectId)).orElse(this).exchangeInBatch(method, request);
+    return isLarge(request)
+        ? send(method, request)
+        : link.selectBatchingNode(projectId)
+            .map(target -> new Route(site, link, target, projectId))
+            .orElse(this)
+            .exchangeInBatch(method, request);
   }
 
   /** Sends a request over the next of the bulk connections. */
   public <Q extends Message, R extends Message> R sendBulk(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, envelope -> node.sendRequest(envelope, /* bulk= */ true)); }
+    return exchange(method, request, envelope -> node.sendRequest(envelope, /* bulk= */ true));
+  }
 
-  private static boolean isLarge(Message request) { return request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES; }
+  private static boolean isLarge(Message request) {
+    return request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES;
+  }
 
-  private <Q extends Message, R extends Message> R exchangeInBatch(SiteMethod<Q, R> method, Q request) {
+  private <Q extends Message, R extends Message> R exchangeInBatch(
+      SiteMethod<Q, R> method, Q request) {
     return exchange(method, request, node.batcher()::sendRequest);
   }
 

@@ -1,10 +1,5 @@
 package dev.legate.federation.link;
 
-import java.util.concurrent.CompletableFuture;
-import dev.legate.federation.site.Tasks;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
-import java.time.Duration;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -18,9 +13,14 @@ import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
+import dev.legate.federation.site.Tasks;
 import dev.legate.federation.site.Topology;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Delivers a request to a node that holds its project. Sites place projects independently, so the
@@ -35,9 +35,9 @@ public final class SiteTransport {
           .allowOtherSites();
 
   /** Bounds the time for which one stuck project delays the answers for the others in a batch. */
-private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
 
-/** The other sites that may call a method. */
+  /** The other sites that may call a method. */
   public enum Callers {
     /** None: only nodes of this site. */
     LOCAL_NODES,
@@ -92,16 +92,26 @@ private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
   }
 
   private SiteResponse receive(NodeIdentity caller, SiteRequest request) {
-    return request.getBatchCount() > 0 ? receiveBatch(caller, request.getBatchList()) : receiveRequest(caller, request);
+    return request.getBatchCount() > 0
+        ? receiveBatch(caller, request.getBatchList())
+        : receiveRequest(caller, request);
   }
 
   private SiteResponse receiveBatch(NodeIdentity caller, List<SiteRequest> requests) {
     SiteResponse unanswered = SiteResponse.getDefaultInstance();
-    List<CompletableFuture<SiteResponse>> responses = requests.stream()
-        .map(request -> site.tasks().supplyAsync(() -> receiveRequest(caller, request)).exceptionally(_ -> unanswered)).toList();
-    Tasks.await(CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-    return SiteResponse.newBuilder().addAllBatch(responses.stream().map(response -> response.getNow(unanswered)).toList()).build();
+    List<CompletableFuture<SiteResponse>> responses =
+        requests.stream()
+            .map(request ->
+                site.tasks()
+                    .supplyAsync(() -> receiveRequest(caller, request))
+                    .exceptionally(_ -> unanswered))
+            .toList();
+    Tasks.await(
+        CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+            .completeOnTimeout(null, BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    return SiteResponse.newBuilder()
+        .addAllBatch(responses.stream().map(response -> response.getNow(unanswered)).toList())
+        .build();
   }
 
   private SiteResponse receiveRequest(NodeIdentity caller, SiteRequest request) {

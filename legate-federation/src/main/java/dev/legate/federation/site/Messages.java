@@ -1,7 +1,7 @@
 package dev.legate.federation.site;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.legate.core.ProjectView;
@@ -12,7 +12,9 @@ public final class Messages {
   private Messages() {}
 
   /** The message's byte fields share the memory of {@code bytes}. */
-public static <M> M parse(Parser<M> parser, ByteString bytes) { CodedInputStream input = bytes.newCodedInput(); input.enableAliasing(true);
+  public static <M> M parse(Parser<M> parser, ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
     try {
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {

@@ -1,9 +1,8 @@
 package dev.legate.federation.stream;
 
-import java.util.ArrayList;
-import com.google.common.collect.Streams;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
@@ -28,6 +27,7 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -58,10 +58,13 @@ final class ProjectStream implements AutoCloseable {
   /** Replaces the payload of a record for which the peer lacked objects or files. */
   private record Repair(long position, ObjectPayload payload) {}
 
-  /** What a batch sends. Backlog drops its payloads while it waits for credit, and reads them again. */
-private record Content(List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {}
+  /**
+   * What a batch sends. Backlog drops its payloads while it waits for credit, and reads them again.
+   */
+  private record Content(
+      List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {}
 
-private final StreamContext context;
+  private final StreamContext context;
   private final LocalSite site;
   private final FlowControl flowControl;
   private final StreamKey key;
@@ -88,7 +91,8 @@ private final StreamContext context;
   void expedite(long position) {
     urgentPosition.accumulateAndGet(position, Math::max);
     flowControl.setUrgent(flow, true);
-    urgentEvents.release(); context.link().flushBatches();
+    urgentEvents.release();
+    context.link().flushBatches();
   }
 
   /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */
@@ -125,8 +129,15 @@ private final StreamContext context;
         boolean live = isLive(batch);
         flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
         Content content = readContent(batch, live);
- filesSent = CompletableFuture.allOf(filesSent, FileTransfer.sendAll(site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live)));
- deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
+        filesSent =
+            CompletableFuture.allOf(
+                filesSent,
+                FileTransfer.sendAll(
+                    site,
+                    route,
+                    content.files(),
+                    byteCount -> acquireChunkPermit(byteCount, live)));
+        deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
           linger();
@@ -181,12 +192,16 @@ private final StreamContext context;
   private Content readContent(Batch batch, boolean live) {
     Delivery delivery = readDelivery(batch);
     List<StoredFile> files = new ArrayList<>();
-    Streams.forEachPair(batch.records().stream(), delivery.getRecordsList().stream(), (logged, delivered) -> {
-      if (findRepair(logged).isPresent() || !wasForwardedByPeer(logged.record())) {
-        files.addAll(delivered.getObjects().getFilesList());
-      }
-    });
-    return new Content(files, delivery.getSerializedSize(), live ? Optional.of(delivery) : Optional.empty());
+    Streams.forEachPair(
+        batch.records().stream(),
+        delivery.getRecordsList().stream(),
+        (logged, delivered) -> {
+          if (findRepair(logged).isPresent() || !wasForwardedByPeer(logged.record())) {
+            files.addAll(delivered.getObjects().getFilesList());
+          }
+        });
+    return new Content(
+        files, delivery.getSerializedSize(), live ? Optional.of(delivery) : Optional.empty());
   }
 
   /** Returns whether the peer sent the record's files here, and so need not get them back. */
@@ -207,16 +222,28 @@ private final StreamContext context;
   }
 
   private CompletableFuture<Void> startDelivery(
-      Route route, Batch batch, Content content, Future<Void> filesSent, VersionVector acknowledged) { boolean live = content.liveDelivery().isPresent(); long costBytes = content.deliveryBytes() + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
+      Route route,
+      Batch batch,
+      Content content,
+      Future<Void> filesSent,
+      VersionVector acknowledged) {
+    boolean live = content.liveDelivery().isPresent();
+    long costBytes =
+        content.deliveryBytes() + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
     Permit permit = live ? Permit.UNLIMITED : flowControl.acquireBacklog(flow, costBytes);
     CompletableFuture<Void> completion =
         site.tasks()
             .runAsync(() -> {
               DeliveryResult result;
               try (permit) {
-                Tasks.await(filesSent); Delivery delivery = content.liveDelivery().orElseGet(() -> readDelivery(batch));
+                Tasks.await(filesSent);
+                Delivery delivery = content.liveDelivery().orElseGet(() -> readDelivery(batch));
                 context.meters().countBytes(delivery.getSerializedSize());
-                result = live ? sendLive(route, batch, delivery) : route.sendBulk(StreamReceiver.DELIVER, delivery);
+                result =
+                    live
+                        ? sendLive(route, batch, delivery)
+                        : route.sendBulk(
+                            StreamReceiver.DELIVER, delivery.toBuilder().setBacklog(true).build());
               }
               handleResult(batch, result, acknowledged);
             });
@@ -224,13 +251,17 @@ private final StreamContext context;
     return completion;
   }
 
-  
-
   private DeliveryResult sendLive(Route route, Batch batch, Delivery delivery) {
-    boolean awaited = batch.records().getFirst().position() <= urgentPosition.get()
-        || batch.records().stream().map(LoggedRecord::record).anyMatch(this::wasForwardedByPeer);
-    return awaited || delivery.getRecordsList().stream().anyMatch(record -> record.getObjects().getFilesCount() > 0)
-        ? route.send(StreamReceiver.DELIVER, delivery) : route.sendBatched(StreamReceiver.DELIVER, delivery);
+    boolean awaited =
+        batch.records().getFirst().position() <= urgentPosition.get()
+            || batch.records().stream()
+                .map(LoggedRecord::record)
+                .anyMatch(this::wasForwardedByPeer);
+    return awaited
+            || delivery.getRecordsList().stream()
+                .anyMatch(record -> record.getObjects().getFilesCount() > 0)
+        ? route.send(StreamReceiver.DELIVER, delivery)
+        : route.sendBatched(StreamReceiver.DELIVER, delivery);
   }
 
   private Delivery readDelivery(Batch batch) {

@@ -14,6 +14,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
@@ -21,6 +22,7 @@ import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.Delivery;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Applies what peers deliver, once its predecessors, catalog version and content are here. */
 public final class StreamReceiver {
@@ -52,11 +55,13 @@ public final class StreamReceiver {
 
   private final LocalSite site;
   private final ProjectWatcher watcher;
+  private final BacklogGate backlogGate;
   private final WaitingDeliveries waiting = new WaitingDeliveries();
 
-  public StreamReceiver(LocalSite site, ProjectWatcher watcher) {
+  public StreamReceiver(LocalSite site, ProjectWatcher watcher, BacklogGate backlogGate) {
     this.site = site;
     this.watcher = watcher;
+    this.backlogGate = backlogGate;
   }
 
   public void registerMethods(SiteTransport transport) {
@@ -77,7 +82,9 @@ public final class StreamReceiver {
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
       List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
-      return records.isEmpty() ? readResult(projectId).build() : apply(sender, projectId, records);
+      return records.isEmpty()
+          ? readResult(projectId).build()
+          : apply(sender, projectId, records, delivery.getBacklog());
     } catch (RefusedException e) {
       return readResult(projectId).setRefusal(e.getRefusal()).build();
     }
@@ -135,10 +142,11 @@ public final class StreamReceiver {
     }
   }
 
-  private DeliveryResult apply(String sender, long projectId, List<IncomingRecord> records) {
+  private DeliveryResult apply(
+      String sender, long projectId, List<IncomingRecord> records, boolean backlog) {
     Plan plan = createPlan(site.cluster().readStale(projectId), records);
     while (true) {
-      VersionVector applied = submit(sender, projectId, plan);
+      VersionVector applied = submit(sender, projectId, plan, backlog);
       DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(applied);
       if (plan.missing().isEmpty()) {
         return result.build();
@@ -175,7 +183,7 @@ public final class StreamReceiver {
     }
   }
 
-  private VersionVector submit(String sender, long projectId, Plan plan) {
+  private VersionVector submit(String sender, long projectId, Plan plan, boolean backlog) {
     if (plan.records().isEmpty()) {
       return plan.received();
     }
@@ -194,7 +202,12 @@ public final class StreamReceiver {
       commands.add(command.build());
       applied = incoming.addTo(applied);
     }
-    site.cluster().submitAll(commands).forEach(RefusedException::requireAccepted);
+    Supplier<List<CommandResult>> commit = () -> site.cluster().submitAll(commands);
+    (backlog
+            ? backlogGate.runCommit(
+                site.cluster().locate(projectId).shardId(), getWaitTimeout(), commit)
+            : commit.get())
+        .forEach(RefusedException::requireAccepted);
     return applied;
   }
 

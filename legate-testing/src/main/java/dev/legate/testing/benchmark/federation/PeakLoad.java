@@ -39,8 +39,9 @@ final class PeakLoad {
 
   /** Returns the projects, the busiest first. {@code writer} can push to all of them. */
   List<TestProject> createProjects(TestCluster cluster, TestUser writer) {
-    Duration roundTripTime = cluster.local().getNetworkConditions().roundTripTime(); cluster.setRoundTripTime(Duration.ZERO);
-// A server limits the concurrent requests of one user.
+    Duration roundTripTime = cluster.local().getNetworkConditions().roundTripTime();
+    cluster.setRoundTripTime(Duration.ZERO);
+    // A server limits the concurrent requests of one user.
     List<TestUser> owners =
         Parallel.map(Math.min(projectCount, MAX_OWNER_COUNT), _ -> cluster.createUser("owner"));
     IntFunction<TestUser> getOwner = index -> owners.get(index % owners.size());
@@ -57,7 +58,8 @@ final class PeakLoad {
     datasets.put(
         cluster.replica(),
         dataset.addSite(cluster.replica().name(), remote -> moveRemote(remote, cluster.replica())));
-    cluster.setRoundTripTime(roundTripTime); return projects;
+    cluster.setRoundTripTime(roundTripTime);
+    return projects;
   }
 
   /** Runs the load as fast as a few clients can, so that the servers compile its code. */

@@ -24,12 +24,18 @@ final class Phase {
   private final Map<String, Latencies> latenciesByName = new LinkedHashMap<>();
   private final List<Consumer<Future<?>>> loops = new ArrayList<>();
 
-  void addOperation(String name, double ratePerSecond, Latencies.Operation operation) { if (ratePerSecond == 0) { return; }
+  void addOperation(String name, double ratePerSecond, Latencies.Operation operation) {
+    if (ratePerSecond == 0) {
+      return;
+    }
     Latencies total = getLatencies(name);
     loops.add(end -> total.addAll(OpenLoop.runWhile(ratePerSecond, _ -> !end.isDone(), operation)));
   }
 
-  void addProbe(String name, double ratePerSecond, Probe probe) { if (ratePerSecond == 0) { return; }
+  void addProbe(String name, double ratePerSecond, Probe probe) {
+    if (ratePerSecond == 0) {
+      return;
+    }
     Latencies total = getLatencies(name);
     loops.add(end -> {
       if (OpenLoop.runWhile(ratePerSecond, _ -> !end.isDone(), () -> probe.run(total))
