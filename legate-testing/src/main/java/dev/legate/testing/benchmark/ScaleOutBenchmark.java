@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import dev.legate.cli.local.ClusterDescriptor;
 import dev.legate.cli.local.Polling;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.benchmark.workload.SyntheticProject;
@@ -66,13 +67,15 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       description = "Projects of one commit to add before the measurements are repeated.")
   private int idleProjectCount;
 
-  @Option(names = "--clients", description = "Concurrent pushers when measuring throughput.")
+  @Option(
+      names = "--clients",
+      description = "Concurrent pushers for the warm-up and for throughput.")
   private int clientCount = 128;
 
   @Option(
       names = "--rate",
-      description = "Pushes a second when measuring latency, with five fetches each; 0 skips that.")
-  private int rate = 200;
+      description = "Measures latency at this many pushes a second, with five fetches each.")
+  private int rate;
 
   @Option(names = "--rounds", description = "Repetitions of each measurement.")
   private int roundCount = 3;
@@ -137,7 +140,6 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       measureThroughput(
           cluster,
           routing + " warm-up",
-          clientCount,
           () -> {
             drawUniformly(dataset).pushCommit(0);
             if (rate > 0) {
@@ -148,15 +150,19 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   }
 
   private void measureRounds(ClusterClient cluster, Map<Routing, Dataset> datasets) {
-    for (int round = 0; round < roundCount && rate > 0; round++) {
-      datasets.forEach((routing, dataset) -> measureLatency(cluster, routing, dataset));
+    if (rate > 0) {
+      // The preceding load was far above this rate, and so is the repacking that it left.
+      LegateServer.awaitMaintenance(cluster);
     }
     for (int round = 0; round < roundCount; round++) {
       datasets.forEach((routing, dataset) -> {
-        measureThroughput(
-            cluster, routing + " uniform", clientCount, () -> drawUniformly(dataset).pushCommit(0));
-        measureThroughput(
-            cluster, routing + " Zipf", clientCount, () -> dataset.drawProject().pushCommit(0));
+        if (rate > 0) {
+          measureLatency(cluster, routing, dataset);
+        } else {
+          measureThroughput(
+              cluster, routing + " uniform", () -> drawUniformly(dataset).pushCommit(0));
+          measureThroughput(cluster, routing + " Zipf", () -> dataset.drawProject().pushCommit(0));
+        }
       });
     }
   }
@@ -176,13 +182,13 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   }
 
   private void measureThroughput(
-      ClusterClient cluster, String name, int concurrency, Latencies.Operation operation) {
+      ClusterClient cluster, String name, Latencies.Operation operation) {
     reportRun(
         cluster,
         name,
         () -> {
           Deadline end = Deadline.after(duration);
-          return ClosedLoop.start(concurrency, () -> !end.isExpired(), operation).join();
+          return ClosedLoop.start(clientCount, () -> !end.isExpired(), operation).join();
         });
   }
 

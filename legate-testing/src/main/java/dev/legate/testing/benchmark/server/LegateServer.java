@@ -8,6 +8,7 @@ import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
@@ -74,6 +75,11 @@ public final class LegateServer implements GitServer {
 
   @Override
   public void finishMaintenance() {
+    awaitMaintenance(cluster);
+  }
+
+  /** Waits until {@code cluster} has nothing left to replicate or repack. */
+  public static void awaitMaintenance(ClusterClient cluster) {
     cluster.awaitConvergence();
     for (TestNode node : cluster.nodes()) {
       checkState(
