@@ -237,9 +237,11 @@ public final class LocalCluster {
   private void startJvm(
       ManagedProcess process, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
     List<String> commandLine = new ArrayList<>(readDefaultJvmOptions());
-    commandLine.addAll(jvmOptions);
     String classPath = LocalFiles.readJson(directory.classPathFile(), String.class);
-    commandLine.addAll(List.of("-cp", classPath, mainClass.getName()));
+    commandLine.addAll(List.of("-cp", classPath));
+    // Later options win, so --class-path among these runs another build.
+    commandLine.addAll(jvmOptions);
+    commandLine.add(mainClass.getName());
     commandLine.addAll(arguments);
     process.start(commandLine, environmentByNode.getOrDefault(process.getName(), Map.of()));
   }

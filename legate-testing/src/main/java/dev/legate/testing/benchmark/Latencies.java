@@ -1,6 +1,7 @@
 package dev.legate.testing.benchmark;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -47,6 +48,10 @@ public final class Latencies {
 
   public long getCount() {
     return micros.getTotalCount();
+  }
+
+  public long countSlowerThan(Duration limit) {
+    return micros.getCountBetweenValues(limit.toNanos() / 1000, FAILURE_MICROS);
   }
 
   public long getFailureCount() {

@@ -1,6 +1,9 @@
 package dev.legate.testing.benchmark.push;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Stopwatch;
+import dev.legate.cli.local.Polling;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.OpenLoop;
 import dev.legate.testing.benchmark.server.GitServer;
@@ -11,9 +14,12 @@ import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.benchmark.workload.WorkingCopy;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.eclipse.jgit.lib.ObjectId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,17 +57,32 @@ public final class LargePushBenchmark implements Callable<Integer> {
                 Stopwatch stopwatch = Stopwatch.createStarted();
                 workingCopy.push(remote, BRANCH);
                 System.out.printf("%d MiB acknowledged after %s%n", mebibytes, stopwatch);
+                awaitSameBranch(remote, server.toPrimary(remote));
+                System.out.println("At the primary after " + stopwatch);
               },
               Thread.ofPlatform()::start);
-      while (!largePush.isCompletedExceptionally()
-          && server.toPrimary(remote).createClient().listRefs(BRANCH).isEmpty()) {
-        System.out.println(
-            "Small pushes until it is final: "
-                + OpenLoop.run(SMALL_PUSH_RATE, INTERVAL, smallPush));
-      }
+      System.out.println(
+          "Small pushes meanwhile: "
+              + OpenLoop.runWhile(SMALL_PUSH_RATE, _ -> !largePush.isDone(), smallPush));
       largePush.join();
       server.verify(dataset);
     }
     return 0;
+  }
+
+  private static void awaitSameBranch(Remote replica, Remote primary) {
+    Map<String, ObjectId> expectedRefs = listBranch(replica);
+    checkState(
+        Polling.waitUntil(Duration.ofHours(1), () -> listBranch(primary).equals(expectedRefs)),
+        "%s did not reach the primary",
+        BRANCH);
+  }
+
+  private static Map<String, ObjectId> listBranch(Remote remote) {
+    try {
+      return remote.createClient().listRefs(BRANCH);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

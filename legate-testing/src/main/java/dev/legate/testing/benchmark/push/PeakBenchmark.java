@@ -22,8 +22,6 @@ import dev.legate.testing.benchmark.workload.SyntheticProject;
 import dev.legate.testing.benchmark.workload.WorkingCopy;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestNode;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -122,7 +120,7 @@ public final class PeakBenchmark implements Callable<Integer> {
       server.verify(replica);
       server.verify(primary);
       if (!skipsRestart) {
-        measureRestart(server.cluster());
+        server.measureRestarts();
       }
     }
     return 0;
@@ -210,16 +208,6 @@ public final class PeakBenchmark implements Callable<Integer> {
         clientTime.toMillis() / elapsedMillis,
         clientCores.count(),
         residentMebibytes);
-  }
-
-  private static void measureRestart(TestCluster cluster) {
-    for (TestNode node : cluster.replica().nodes()) {
-      cluster.process(node).kill();
-      Stopwatch restart = Stopwatch.createStarted();
-      cluster.startNode(node);
-      cluster.awaitReady(node);
-      System.out.printf("%s is ready %s after SIGKILL%n", node.name(), restart);
-    }
   }
 
   private static void printResult(String name, Latencies latencies) {

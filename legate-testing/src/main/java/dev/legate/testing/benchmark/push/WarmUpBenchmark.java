@@ -45,7 +45,7 @@ public final class WarmUpBenchmark implements Callable<Integer> {
       for (String phase : new String[] {"first", "second", "warm"}) {
         if (phase.equals("warm")) {
           options.warmUp(ServerKind.LEGATE, server);
-          server.finishMaintenance();
+          server.cluster().awaitConvergence();
         }
         ProcessUsage before = ProcessUsage.read(server.listProcesses());
         CompletableFuture<Latencies> load =

@@ -12,6 +12,7 @@ import dev.legate.testing.benchmark.server.ServerOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -36,6 +37,7 @@ public final class PageBenchmark implements Callable<Integer> {
   @Option(names = "--duration", description = "Time for each page and server in a round.")
   private Duration duration = Duration.ofSeconds(5);
 
+  private final Map<String, Latencies> totals = new LinkedHashMap<>();
   private long failureCount;
 
   private record Subject(ServerKind kind, ReviewSite site, Map<String, Operation> operations) {}
@@ -76,6 +78,7 @@ public final class PageBenchmark implements Callable<Integer> {
         }
       }
     }
+    totals.forEach((label, total) -> System.out.printf("%-8s %s %s%n", "total", label, total));
     return failureCount == 0 ? 0 : 1;
   }
 
@@ -96,8 +99,10 @@ public final class PageBenchmark implements Callable<Integer> {
       latencies.measure(operation);
     } while (System.nanoTime() - startNanos < minDuration.toNanos());
     failureCount += latencies.getFailureCount();
-    System.out.printf(
-        "%-8s %-18s %-7s %s%n",
-        round == 0 ? "warm-up" : "round " + round, name, subject.kind(), latencies);
+    String label = "%-18s %-7s".formatted(name, subject.kind());
+    if (round > 0) {
+      totals.computeIfAbsent(label, _ -> new Latencies()).addAll(latencies);
+    }
+    System.out.printf("%-8s %s %s%n", round == 0 ? "warm-up" : "round " + round, label, latencies);
   }
 }
