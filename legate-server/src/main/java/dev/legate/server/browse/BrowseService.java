@@ -26,6 +26,7 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.revwalk.RevWalkUtils;
+import org.eclipse.jgit.revwalk.filter.RevFilter;
 import org.eclipse.jgit.treewalk.TreeWalk;
 import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
 import org.eclipse.jgit.treewalk.filter.PathFilter;
@@ -197,7 +198,9 @@ public final class BrowseService {
       walk.setRetainBody(false);
       RevCommit baseCommit = walk.parseCommit(base);
       RevCommit headCommit = walk.parseCommit(head);
-      List<ObjectId> mergeBases = RevisionRanges.listMergeBases(walk.getObjectReader(), head, base);
+      List<ObjectId> mergeBases = RevisionRanges.listMergeBases(walk, head, base);
+      walk.reset();
+      walk.setRevFilter(RevFilter.ALL);
       int behindCount = RevWalkUtils.count(walk, baseCommit, headCommit);
       walk.reset();
       walk.sort(RevSort.TOPO);

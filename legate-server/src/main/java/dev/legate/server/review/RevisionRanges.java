@@ -71,11 +71,17 @@ public final class RevisionRanges {
       throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
-      walk.setRevFilter(RevFilter.MERGE_BASE);
-      walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
-      return removeAncestors(
-          reader, Lists.newArrayList(walk).stream().map(RevCommit::copy).toList());
+      return listMergeBases(walk, head, target);
     }
+  }
+
+  /** Uses a new {@code walk}, which the caller can reset and reuse with its parsed commits. */
+  public static List<ObjectId> listMergeBases(RevWalk walk, ObjectId head, ObjectId target)
+      throws IOException {
+    walk.setRevFilter(RevFilter.MERGE_BASE);
+    walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
+    return removeAncestors(
+        walk.getObjectReader(), Lists.newArrayList(walk).stream().map(RevCommit::copy).toList());
   }
 
   /** With equal or skewed commit times, JGit can return an ancestor of a merge base as another. */
