@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -54,10 +53,6 @@ final class TestHistory implements AutoCloseable {
 
   @CanIgnoreReturnValue
   ObjectId commit(String path, byte[] content) throws IOException {
-    return commit(path, content, head == null ? List.of() : List.of(head));
-  }
-
-  ObjectId commit(String path, byte[] content, List<ObjectId> parents) throws IOException {
     try (ObjectInserter inserter = repository.newObjectInserter()) {
       files.put(path, inserter.insert(OBJ_BLOB, content));
       DirCache index = DirCache.newInCore();
@@ -74,7 +69,7 @@ final class TestHistory implements AutoCloseable {
               "Ada", "ada@example.com", Instant.ofEpochSecond(++commitCount), ZoneOffset.UTC);
       var commit = new CommitBuilder();
       commit.setTreeId(index.writeTree(inserter));
-      commit.setParentIds(parents);
+      commit.setParentIds(head == null ? List.of() : List.of(head));
       commit.setAuthor(author);
       commit.setCommitter(author);
       head = inserter.insert(commit);
@@ -107,18 +102,6 @@ final class TestHistory implements AutoCloseable {
       parser.parse(NullProgressMonitor.INSTANCE);
       inserter.flush();
     }
-  }
-
-  Set<ObjectId> listReachable(ObjectId tip) throws IOException {
-    Set<ObjectId> ids = new HashSet<>();
-    try (var walk = new ObjectWalk(repository)) {
-      walk.markStart(walk.parseAny(tip));
-      walk.forEach(ids::add);
-      for (ObjectId id = walk.nextObject(); id != null; id = walk.nextObject()) {
-        ids.add(id);
-      }
-    }
-    return ids;
   }
 
   void verifyComplete(ObjectId tip) throws IOException {

@@ -7,14 +7,11 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
+import org.eclipse.jgit.internal.storage.file.PackBitmapIndexWriterV1;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
@@ -30,8 +27,6 @@ public final class PackBuilder implements AutoCloseable {
   private final PackWriter writer;
   private final RevWalk walk;
   private final ProgressMonitor monitor;
-  private final Set<ObjectId> tips = new HashSet<>();
-  private boolean buildsBitmaps;
 
   public PackBuilder(ObjectSource source) {
     this(source, NullProgressMonitor.INSTANCE);
@@ -57,14 +52,13 @@ public final class PackBuilder implements AutoCloseable {
   /** Makes the pack smaller and adds bitmaps. It must then hold only {@link #addReachable}. */
   public void optimizeForFetches() {
     config.setDeltaCompress(true);
-    buildsBitmaps = true;
+    config.setBuildBitmaps(true);
     reader.enableDeltaSearch();
   }
 
   /** Adds everything that {@code tips} reach. Call it at most once, before any other addition. */
   public void addReachable(Collection<? extends ObjectId> tips) throws IOException {
-    this.tips.addAll(tips);
-    writer.preparePack(monitor, this.tips, Set.of());
+    writer.preparePack(monitor, new HashSet<>(tips), Set.of());
   }
 
   /** Adds one object, unless it is pruned or already added. */
@@ -94,21 +88,12 @@ public final class PackBuilder implements AutoCloseable {
       writeTo(throttle.apply(file));
       var index = new ByteArrayOutputStream();
       writer.writeIndex(index);
-      byte[] indexBytes = index.toByteArray();
-      byte[] bitmaps = buildsBitmaps ? encodeBitmaps(indexBytes) : new byte[0];
-      return PackFiles.publish(source, kind, file, indexBytes, bitmaps);
+      var bitmaps = new ByteArrayOutputStream();
+      if (writer.prepareBitmapIndex(monitor)) {
+        writer.writeBitmapIndex(new PackBitmapIndexWriterV1(bitmaps));
+      }
+      return PackFiles.publish(source, kind, file, index.toByteArray(), bitmaps.toByteArray());
     }
-  }
-
-  private byte[] encodeBitmaps(byte[] indexBytes) throws IOException {
-    var index = new SegmentPackIndex(MemorySegment.ofArray(indexBytes));
-    List<ObjectToPack> objects = new ArrayList<>();
-    for (long position = 0; position < index.getObjectCount(); position++) {
-      objects.add(writer.get(index.getObjectId(position)));
-    }
-    var output = new ByteArrayOutputStream();
-    BitmapWriter.writeBitmaps(reader, objects, tips, index.getChecksum(), monitor, output);
-    return output.toByteArray();
   }
 
   @Override

@@ -107,7 +107,10 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
   @Override
   public @Nullable BitmapIndex getBitmapIndex() throws IOException {
-    source.bitmapListener().run();
+    // A full repack also asks for the old bitmaps, which must not make the next one due.
+    if (!searchesDeltas) {
+      source.bitmapListener().run();
+    }
     return detectCorruption(
             () -> {
               PackHandle pack = locator.openBitmapPack();
