@@ -34,6 +34,7 @@
     <jte.version>3.2.5</jte.version>
     <micrometer.version>1.18.0</micrometer.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- RatisPatches sets private fields of this version. -->
     <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>

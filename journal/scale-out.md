@@ -36,11 +36,3 @@ idle while three others in its site had no idle time. Next, try a balancer that 
 
 Every node applies every catalog write, so project creation does not scale out. At 67 a second, we stopped at
 5,500 projects and loaded 140,000 on a three-node site instead.
-
-## An unfixed hang
-
-One 2-core node of about 400 started in these runs hung at start-up. Both carrier threads were blocked, and the
-monitor of the JDK's cleaner list had waiters but no owner, with class loading stuck behind it. We take it for
-pinned carriers waiting behind an unmounted virtual thread. A watchdog that raises the scheduler's parallelism
-afterwards did not reliably start new carriers, so we dropped it. A node now starts with at least six
-carriers. That should make the hang rarer, but we could not reproduce it to check.
