@@ -16,7 +16,7 @@ final class CpuAllowance {
   /** The controller is stable while work costs less than {@code 2 / GAIN} times its charge. */
   private static final double GAIN = 0.4;
 
-  private static final double MIN_PROCESSOR_FRACTION = 0.125;
+  private static final double MIN_PROCESSOR_FRACTION = 1.0 / 16;
 
   /** Lets a user with a quarter of a busy node's requests catch up after a pause. */
   private static final double MIN_FOREGROUND_FRACTION = 1.0 / 3;

@@ -156,7 +156,7 @@ public final class CpuScheduler {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new CpuScheduler(
         new CpuAllowance(processorCount, system::getProcessCpuTime, System.nanoTime()),
-        new Limits(Math.max(4, 2 * processorCount), 1024, Duration.ofSeconds(30)));
+        new Limits(Math.max(8, 2 * processorCount), 1024, Duration.ofSeconds(30)));
   }
 
   /** One piece of work, confined to the thread that started it. */

@@ -26,7 +26,7 @@ class CpuAllowanceTest {
 
   @Test
   void grantsAMinimumOnASaturatedNode() {
-    assertThat(simulateLoad(/* foregroundProcessors= */ 7, /* costFactor= */ 1)).isEqualTo(1);
+    assertThat(simulateLoad(/* foregroundProcessors= */ 7, /* costFactor= */ 1)).isEqualTo(0.5);
   }
 
   @Test
