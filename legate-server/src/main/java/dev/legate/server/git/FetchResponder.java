@@ -80,17 +80,13 @@ record FetchResponder(
     // A partial clone may lack any base.
     boolean isThin = request.hasArgument("thin-pack") && filter.isNoOp();
     OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
-    if (pack != null) {
-      sendPack(planner, pack, SMALL_PACKET_BYTES, output);
-      return;
+    int packetBytes = pack == null ? SideBandOutputStream.MAX_BUF : SMALL_PACKET_BYTES;
+    if (pack == null) {
+      if (planner.listCommonCommits().isEmpty()) {
+        transfer.admitClone();
+      }
+      pack = planner.planPack(filter, isThin);
     }
-    if (planner.listCommonCommits().isEmpty()) {
-      transfer.admitClone();
-    }
-    LowPriorityThread.run(() -> sendPack(planner, planner.planPack(filter, isThin), SideBandOutputStream.MAX_BUF, output));
-  }
-
-  private void sendPack(FetchPlanner planner, OutgoingPack pack, int packetBytes, OutputStream output) throws IOException {
     if (request.hasArgument("include-tag")) {
       addTags(planner, pack);
     }
