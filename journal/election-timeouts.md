@@ -1,4 +1,4 @@
-# Election timeouts and a hang at start-up
+# Elections and restarts
 
 ## Starved machines
 
@@ -19,7 +19,31 @@ own pause monitor, which deposed a leader after any pause of 600 ms, is off.
 With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed. In its three minutes the logs
 showed 23 new leaders: 14 in the first 40 s, which is one for each shard, and 9 within 20 s about a minute later.
 
-## The hang
+With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed in both of two runs. In the second, the
+logs showed one election in the three and a half minutes after the leaders had been balanced.
+
+## Failover and rejoining
+
+`benchmark failover --rounds 3 --megabytes 512`: both sites and about 140 pushes a second on one saturated 8-core VM. Each
+cell is the slowest push on the surviving nodes in each round, in ms. No push failed.
+
+| Fault | After the fault | While the node rejoins | While it regains leadership | Ready after, s |
+|---|---|---|---|---|
+| SIGKILL | 786, 332, 439 | 280, 223, 159 | 244, 219, 353 | 45, 24, 20 |
+| SIGSTOP | 456, 549, 468 | 184, 95, 103 | 139, 280, 161 | 0.2, 0.1, 0.1 |
+| Planned stop | 116, 115, 103 | 134, 133, 129 | 273, 244, 237 | 19, 18, 18 |
+| Wiped disk | 426, 438, 369 | 148, 250, 188 | 170, 345, 341 | 33, 33, 27 |
+
+The snapshot delays pushes no more than a plain restart does, so we did not pace it.
+
+On two cores a node was given a shard 13 s before it listened for HTTP, because only its Raft member was checked. A node now
+reports that it is starting until it has been ready once.
+
+A restart on this machine misses the goal of 10 s, for lack of CPU time. A profile of its first 12 s showed 23 s of it: 8 s of
+compilation, 6 s in the main thread and 3 s applying entries. An archive of the node's classes (`-Xshare:dump`, 116 MB) gave
+10 to 15 s against 15 to 21 s, in two alternating pairs of three restarts. It needs a training run for each build and JDK, so it is not shipped.
+
+## A hang at start-up
 
 One 2-core node in about 400 hung at start-up. Both carrier threads were blocked, and the monitor of the JDK's
 cleaner list had waiters but no owner.
