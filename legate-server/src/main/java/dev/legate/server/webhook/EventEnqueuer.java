@@ -25,9 +25,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns the records behind a hook's cursor into deliveries. */
 final class EventEnqueuer {
+  private static final Logger logger = LoggerFactory.getLogger(EventEnqueuer.class);
 
   private static final int MAX_RECORDS_PER_BATCH = 256;
 
@@ -74,6 +77,12 @@ final class EventEnqueuer {
       }
       long trimmedPosition = handle.view().log().state().getTrimmedPosition();
       if (cursor.getLogPosition() < trimmedPosition) {
+        if (queue.getCursor().getActivatedAtMillis() != 0) {
+          logger.warn(
+              "A hook misses the events of records that this site no longer has: hookId={}, projectId={}",
+              hook.getId(),
+              project.getId());
+        }
         cursor.setLogPosition(trimmedPosition).clearEventIndex();
       }
       List<DeliveryQueue.Entry> entries = readBatch(project, hook, handle, queue.order(), cursor);
