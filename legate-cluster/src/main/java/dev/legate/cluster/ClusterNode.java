@@ -142,7 +142,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             store,
             new ConsensusNode(settings, config, topology),
             topology,
-            new RpcClient(settings.tls()),
+            new RpcClient(settings.site(), settings.tls()),
             new Listeners(),
             meters);
     return new ClusterNode(context, localCatalog, SiteBootstrap.resume(context));

@@ -47,7 +47,7 @@ final class RecoverAdminCommand implements Callable<Integer> {
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
         AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
-    try (RpcClient client = new RpcClient(node.tls())) {
+    try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       String secret =
           client
               .getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog")

@@ -17,23 +17,32 @@ public final class RpcChannel {
   /** Keeps a link with a round trip of 200 ms busy at about 300 Mbit/s for each connection. */
   static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
 
+  /**
+   * Each stream buffers this much direct memory while its reader waits, as a proxying node does for
+   * a slow client. gRPC sets no limit on the sum of a connection's streams.
+   */
+  static final int SAME_SITE_WINDOW_BYTES = 512 << 10;
+
   private static final int MAX_TRAILER_BYTES = 1 << 20;
 
   private final NodeIdentity peer;
   private final NettyChannelBuilder builder;
   private volatile ManagedChannel channel;
 
-  RpcChannel(NodeIdentity peer, String host, int port, ChannelCredentials credentials) {
+  RpcChannel(
+      NodeIdentity peer, String host, int port, ChannelCredentials credentials, int windowBytes) {
     this.peer = peer;
     builder =
         NettyChannelBuilder.forAddress(host, port, credentials)
             .overrideAuthority(peer.toDnsName())
+            // The JVM's proxy settings are for webhooks and identity providers.
+            .proxyDetector(_ -> null)
             .directExecutor()
             .disableRetry()
             .disableServiceConfigLookUp()
             .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_TRAILER_BYTES)
-            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .flowControlWindow(windowBytes)
             .keepAliveTime(10, SECONDS)
             .keepAliveTimeout(20, SECONDS)
             .keepAliveWithoutCalls(true);

@@ -12,11 +12,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RpcClient implements AutoCloseable {
   private record ChannelKey(NodeIdentity peer, String host, int port, String purpose) {}
 
+  private final String site;
   private final ChannelCredentials credentials;
   private final Map<ChannelKey, RpcChannel> channels = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  public RpcClient(TlsFiles tls) throws IOException {
+  public RpcClient(String site, TlsFiles tls) throws IOException {
+    this.site = site;
     credentials =
         TlsChannelCredentials.newBuilder()
             .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
@@ -30,10 +32,14 @@ public final class RpcClient implements AutoCloseable {
    * calls.
    */
   public RpcChannel getChannel(NodeIdentity peer, String host, int port, String purpose) {
+    int windowBytes =
+        peer.site().equals(site)
+            ? RpcChannel.SAME_SITE_WINDOW_BYTES
+            : RpcChannel.FLOW_CONTROL_WINDOW_BYTES;
     RpcChannel channel =
         channels.computeIfAbsent(
             new ChannelKey(peer, host, port, purpose),
-            _ -> new RpcChannel(peer, host, port, credentials));
+            _ -> new RpcChannel(peer, host, port, credentials, windowBytes));
     if (closed) {
       channel.close();
     }

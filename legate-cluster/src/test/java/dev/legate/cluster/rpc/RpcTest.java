@@ -13,8 +13,10 @@ import dev.legate.core.proto.Refusal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,19 +31,20 @@ class RpcTest {
       RpcMethod.unary("Test/AnySite", EMPTY, EMPTY).allowOtherSites();
 
   @TempDir Path directory;
+  private CertificateAuthority authority;
   private RpcServer server;
   private RpcClient client;
 
   @BeforeEach
   void startServer() throws IOException {
-    CertificateAuthority authority = CertificateAuthority.create(directory);
+    authority = CertificateAuthority.create(directory);
     server =
         new RpcServer(
             "frankfurt",
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             authority.issue("frankfurt", "a", directory.resolve("a")));
     server.start();
-    client = new RpcClient(authority.issue("bangalore", "b", directory.resolve("b")));
+    client = new RpcClient("bangalore", authority.issue("bangalore", "b", directory.resolve("b")));
   }
 
   @AfterEach
@@ -69,6 +72,7 @@ class RpcTest {
 
     try (RpcClient foreignClient =
         new RpcClient(
+            "frankfurt",
             new TlsFiles(
                 directory.resolve("ca.pem"), foreign.certificate(), foreign.privateKey()))) {
       assertThatThrownBy(() -> callServer(foreignClient, "a", ANY_SITE))
@@ -105,12 +109,55 @@ class RpcTest {
             RpcException.class, e -> assertThat(e.isPossiblyDelivered()).isFalse());
   }
 
+  @Test
+  void ignoresProxySettingsOfJvm() {
+    server.register(ANY_SITE, (_, _) -> StringValue.of("direct"));
+    ProxySelector previous = ProxySelector.getDefault();
+    // The RPC port is no HTTP proxy, so a tunnel through it would fail.
+    ProxySelector.setDefault(
+        ProxySelector.of(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort())));
+    try {
+      assertThat(callServer(client, "a", ANY_SITE)).isEqualTo("direct");
+    } finally {
+      ProxySelector.setDefault(previous);
+    }
+  }
+
+  @Test
+  void limitsBufferOfUnreadStreamWithinSite() throws IOException {
+    RpcMethod<StringValue, StringValue> method = RpcMethod.streaming("Test/Download", EMPTY, EMPTY);
+    StringValue chunk = StringValue.of("x".repeat(64 << 10));
+    CompletableFuture<Integer> sentBytes = new CompletableFuture<>();
+    server.registerStream(
+        method,
+        (_, stream) -> {
+          int byteCount = 0;
+          try {
+            while (true) {
+              stream.send(chunk, Duration.ofSeconds(1));
+              byteCount += chunk.getSerializedSize();
+            }
+          } finally {
+            sentBytes.complete(byteCount);
+          }
+        });
+
+    try (var caller =
+            new RpcClient("frankfurt", authority.issue("frankfurt", "c", directory.resolve("c")));
+        var _ = getChannel(caller, "a").openStream(method)) {
+      assertThat(sentBytes).succeedsWithin(TIMEOUT);
+      assertThat(sentBytes.join()).isLessThan(1 << 20);
+    }
+  }
+
+  private RpcChannel getChannel(RpcClient caller, String expectedNode) {
+    return caller.getChannel(
+        new NodeIdentity("frankfurt", expectedNode), "127.0.0.1", server.getPort(), "test");
+  }
+
   private String callServer(
       RpcClient caller, String expectedNode, RpcMethod<StringValue, StringValue> method) {
-    return caller
-        .getChannel(
-            new NodeIdentity("frankfurt", expectedNode), "127.0.0.1", server.getPort(), "test")
-        .call(method, EMPTY, TIMEOUT)
-        .getValue();
+    return getChannel(caller, expectedNode).call(method, EMPTY, TIMEOUT).getValue();
   }
 }
