@@ -36,14 +36,14 @@ import picocli.CommandLine.Option;
 public final class StoreBenchmark implements Callable<Integer> {
   private static final int MONOREPO_FILE_COUNT = 5000;
   private static final int MONOREPO_BRANCH_COUNT = 200;
-  private static final int CLONE_WARM_UP_COUNT = 3;
+  private static final int CLONE_ROUND_COUNT = 3;
 
   private record Project(long id, List<SourceCommit> tips, Zipf branchPopularity) {}
 
   @Option(names = "--projects", description = "Projects, with Zipf-distributed traffic.")
   private int projectCount = 200;
 
-  @Option(names = "--pushes", description = "Pushes in each of two rounds; the first warms up.")
+  @Option(names = "--pushes", description = "Pushes in each of two rounds.")
   private int pushCount = 20_000;
 
   @Option(names = "--rate", description = "Pushes a second.")
@@ -64,13 +64,11 @@ public final class StoreBenchmark implements Callable<Integer> {
       for (int rank = 1; rank <= projectCount; rank++) {
         projects.add(createProject(shard, rank));
       }
-      runRound("warm-up", shard);
-      for (int count = 0; count < CLONE_WARM_UP_COUNT; count++) {
-        measureClones("warm-up", shard);
+      runRound("first round", shard);
+      runRound("second round", shard);
+      for (int round = 1; round <= CLONE_ROUND_COUNT; round++) {
+        measureClones("clone " + round + " of each project", shard);
       }
-      runRound("measured", shard);
-      measureClones("first clones", shard);
-      measureClones("second clones", shard);
     }
     return 0;
   }
