@@ -18,6 +18,11 @@ sealed interface RepackPlan {
   /** Each object outside the bitmaps justifies rewriting this weight: about four small objects. */
   long REWRITTEN_WEIGHT_PER_OBJECT = 5 << 10;
 
+  /**
+   * Times the object count threshold: the least newer weight that is worth a delta search alone.
+   */
+  long UNREAD_WEIGHT_FACTOR = 32 << 10;
+
   int MAX_PACK_COUNT = 12;
   long MAX_HOT_BYTES = 8 << 20;
 
@@ -46,11 +51,12 @@ sealed interface RepackPlan {
         newerObjectCount += pack.getObjectCount();
       }
     }
+    boolean hasDoubled = newerWeight >= settledWeight;
     boolean outgrown =
         newerObjectCount >= objectCountThreshold
-            && (newerWeight >= settledWeight
-                || (needsBitmaps
-                    && newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight));
+            && (needsBitmaps
+                ? hasDoubled || newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight
+                : hasDoubled && newerWeight >= objectCountThreshold * UNREAD_WEIGHT_FACTOR);
     if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
       return new Full();
     }
