@@ -13,13 +13,21 @@ Partitions inside a site needed a way to tell the source of a connection, althou
 addresses. Network namespaces need root. Each node instead gets its own hosts file, which resolves its peers to a loopback
 address that only it uses, and the emulator listens there.
 
+A restore from backup may lose writes that were newer than the backup and undelivered. Excusing those would have needed a
+guess about which ones were delivered, and would have hidden real losses. Instead the checker pauses its clients until the
+backlog is empty or the backup is complete, destroys the site, and resumes them during the restore.
+
 ## Bugs in Legate
 
 | Found by | Bug | Fix |
 |---|---|---|
 | P5, 6 times in 51 faults | A lease grant at the primary answered 200 during the first 3 s of a silent cut. The administrator was told that Bangalore owned a scope that nobody could write. | An explicit grant waits for the new owner, or ends as outcome unknown. |
 | Recovery, in 2 of 2 six-minute runs with a short Raft log | Permanent outage of a shard. When both followers needed a snapshot, each left the group to download it, the download required a confirmed leader, and no leader could be confirmed without them. | Any recovered member serves snapshots. |
-| P6, 5 times in about 900,000 operations | Stock Git reported a rejection for a push that took effect. The node died after committing, libcurl silently repeated the POST because a reused connection had closed without a response, and the next node refused the repeat. The in-process client never retries, so it could not have found this. | The advertisement closes its connection, and the response begins before the push is proposed. |
+| P6, 5 times in about 900,000 operations | Stock Git reported a rejection for a push that took effect. The node died after committing, libcurl silently repeated the POST because a reused connection had closed without a response, and the next node refused the repeat. The in-process client never retries, so it could not have found this. | The response begins before the push is proposed. At first the advertisement also closed its connection; now the refusal of a possible repeat is reported as unknown. |
+| P4, 126 times in 3 restores | A restored site answered reads from its backup while it recovered. A branch that had been reported as final was absent. | It refuses reads until it has recovered. |
+| P6, 9 times in 49 faults | After `outcome unknown`, the repeat of a merge or a project creation was refused as `site_disconnected`, although the first attempt took effect. This was a documented limit. | The repeat stays unknown until the owner answers. |
+| Webhooks, once in 3,365 deliveries | A hook delivered version 9 of a branch before versions 6 to 8. Those had overtaken the backlog with the lease, and their events waited for the stream. | Events fire when a record is applied early. |
+| Webhooks, with `cluster.payloadRetention=30s` | A restored site whose backup was older than that received projects as snapshots, and its hooks skipped the changes in them. | None: the records are gone. It is a documented limit. |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
 The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
@@ -38,6 +46,20 @@ requires that no replica reports a problem.
 | `18edd0c` | 3 x 15 minutes: handoff on every forward; short lease and link timers; short retention | 178,826 | 299 | 0 |
 | `3997acf` | 2 x 8 minutes, the first with SSH and LFS | 47,730 | 131 | 0 |
 | `3997acf` | 12 minutes on separate machines: 10 power losses (4 of a whole site), packet loss, slow disks, clock jumps, cuts | 139,313 | 27 | 0 |
+| `7ca1426` | 60 minutes, default cluster, seed 70108 | 401,949 | 602 | 0 |
+
+The checker then gained revisions, web forms, repeats, projects, search, webhooks and eight kinds of fault:
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `12d0823` | 10 minutes on separate machines, with 5 power losses | 289,166 | 10 | 2, both the refused repeat, not yet fixed in that build |
+| `25b11f6` to `90a42f3` | 6 x 7 to 12 minutes: default, three sites, five nodes, forced handoffs, only faults without a crash | 248,129 | 502 | 0 |
+| `ece7cd5` | 12 minutes, short retention | 30,720 | 73 | 109 refs with webhook events that a snapshot skipped |
+| `ece7cd5` | Every kind of fault, with six nodes on two cores | 18,845 | 68 | 0 |
+
+The checker does not require a request to succeed during a fault. In four of these runs, none of 4,349 local
+requests to surviving nodes failed during a fault of one node. That includes 1,747 around 20 planned stops, for which
+requests through the load balancer were counted too.
 
 ## Planted bugs
 
@@ -58,8 +80,21 @@ Two first attempts were not caught:
 - Removing the two ownership checks on the push path changed nothing that a client could call wrong. The invariant in
   the code that applies a change refused 110 writes. All three had to go.
 - Ratis's unsafe flush, which acknowledges first and syncs right afterwards, lost nothing in three whole-site power
-  losses. A sync took under a millisecond there. So the checker shows that the log is synced, but would need slow disks
-  or far more power losses to show that the sync precedes the acknowledgement.
+  losses. A sync took under a millisecond there.
+
+`SyncBeforeAcknowledgementTest` was written for the second. It passed on the real code, and caught each of five variants
+in one run:
+
+| Planted bug | Wrongly acknowledged |
+|---|---|
+| Ratis's unsafe flush | A small push, while two logs were blocked |
+| The node that receives a pack syncs it in the background | A large push |
+| Copies of files, and LFS uploads, are synced in the background | A large push, an LFS upload |
+| Directories are synced in the background | A large push, an LFS upload |
+| Only a file's own directory is synced, and not the entry of that directory | A large push, an LFS upload |
+
+The test blocks syncs of the log but fails those of files. A blocked sync of a file could hold the request without an
+answer, and showing that nothing arrives would need a timer.
 
 ## Bugs in the harness
 
@@ -72,8 +107,8 @@ Two first attempts were not caught:
 - On two cores, the heartbeats of the idle shared test cluster took one core, which starved tests with their own
   cluster. It is now paused while another cluster runs.
 - With six nodes on two cores, a 200 ms election timeout deposed leaders that only waited for a core, and the backlog
-  scenario failed with shards that took no writes for 10 s. The local cluster now uses 1 s when it has more nodes than
-  cores. The scenario, unchanged, then passed in one run, and its class took 228 s instead of 341 s. A timeout that
-  adapts inside the node would also cover an overloaded production machine; it is not built.
+  scenario failed. The local cluster was given 1 s when it had more nodes than cores. That was the wrong fix: it changed
+  the timing of a failing test and left an overloaded production machine exposed. Nodes now adapt their own timeout, and
+  the special case is gone.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.
