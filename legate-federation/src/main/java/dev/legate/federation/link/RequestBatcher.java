@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
@@ -15,11 +16,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets small idempotent requests to one node share a call. A request waits only if another call
- * left less than {@link #CALL_INTERVAL} ago. The first caller of a batch sends it.
+ * Lets small idempotent requests to one node share a call. A request waits only while calls leave
+ * more often than every {@link #CALL_INTERVAL_NANOS} on average. The first caller of a batch sends it.
  */
 final class RequestBatcher {
-  private static final Duration CALL_INTERVAL = Duration.ofMillis(15);
+  private static final long CALL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos(); private static final long BURST_NANOS = 10 * CALL_INTERVAL_NANOS;
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
   private static final class OpenBatch {
@@ -31,7 +32,7 @@ final class RequestBatcher {
 
   private final Function<SiteRequest, SiteResponse> call;
   private @Nullable OpenBatch openBatch;
-  private volatile Deadline nextCall = Deadline.after(Duration.ZERO);
+  private final AtomicLong nextCallNanos = new AtomicLong(System.nanoTime());
 
   RequestBatcher(Function<SiteRequest, SiteResponse> call) {
     this.call = call;
@@ -53,7 +54,7 @@ final class RequestBatcher {
       }
     }
     if (index == 0) {
-      boolean _ = Uninterruptibles.awaitUninterruptibly(batch.closed, nextCall.getRemaining());
+      boolean _ = Uninterruptibles.awaitUninterruptibly(batch.closed, Duration.ofNanos(nextCallNanos.get() - System.nanoTime()));
       closeBatch(batch);
       sendBatch(batch);
     }
@@ -74,7 +75,7 @@ final class RequestBatcher {
   private synchronized void closeBatch(OpenBatch batch) {
     if (batch.equals(openBatch)) {
       openBatch = null;
-      nextCall = Deadline.after(CALL_INTERVAL);
+      long nowNanos = System.nanoTime(); nextCallNanos.set(Math.clamp(nextCallNanos.get(), nowNanos - BURST_NANOS, nowNanos) + CALL_INTERVAL_NANOS);
       batch.closed.countDown();
     }
   }
