@@ -276,7 +276,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return shards.get(shardId).isLeader();
   }
 
-  @Override
+  @Override public boolean isDiskBehind() { return context.store().isDiskBehind(); }
+
+@Override
   public boolean isReady() {
     if (draining || !catalog.isCurrent()) {
       return false;

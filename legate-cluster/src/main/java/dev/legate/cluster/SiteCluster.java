@@ -92,7 +92,10 @@ public interface SiteCluster {
   /** Returns whether this node has caught up since its start, and has a current catalog. */
   boolean isReady();
 
-  void addRecordListener(RecordListener listener);
+  /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
+boolean isDiskBehind();
+
+void addRecordListener(RecordListener listener);
 
   void addLeadershipListener(LeadershipListener listener);
 

@@ -64,12 +64,12 @@ final class Maintenance implements AutoCloseable {
    * @param shards a live view of the open shards
    * @param scrubMarker a file whose modification time is the end of the last scrub
    */
-  Maintenance(NodeResources resources, Collection<ShardStore> shards, Path scrubMarker)
+  Maintenance(NodeResources resources, DiskPacer pacer, Collection<ShardStore> shards, Path scrubMarker)
       throws IOException {
     this.resources = resources;
     this.shards = shards;
     this.scrubMarker = scrubMarker;
-    var budget = new MaintenanceBudget(resources.config());
+    var budget = new MaintenanceBudget(resources.config(), pacer);
     this.repacker = new Repacker(resources, budget);
     this.scrubber = new Scrubber(resources, budget);
 

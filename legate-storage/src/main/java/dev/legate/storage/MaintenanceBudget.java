@@ -16,11 +16,10 @@ import org.eclipse.jgit.lib.ProgressMonitor;
 final class MaintenanceBudget {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(5).toNanos();
 
-  private final RateLimiter bytes;
+  private final DiskPacer pacer;
   private final RateLimiter cpuMicros;
 
-  MaintenanceBudget(StorageConfig config) {
-    bytes = RateLimiter.create((double) config.maintenanceBytesPerSecond());
+  MaintenanceBudget(StorageConfig config, DiskPacer pacer) { this.pacer = pacer;
     cpuMicros = RateLimiter.create(config.maintenanceProcessors() * 1e6);
   }
 
@@ -32,7 +31,7 @@ final class MaintenanceBudget {
         if (Thread.currentThread().isInterrupted()) {
           throw new InterruptedIOException("Maintenance is stopping");
         }
-        bytes.acquire(Math.max(length, 1));
+        pacer.acquireForMaintenance(length);
         out.write(source, offset, length);
       }
     };

@@ -35,9 +35,9 @@ public final class CreditIssuer {
     shortestBacklogWait = Optional.of(Comparators.min(wait, shortestBacklogWait.orElse(wait)));
   }
 
-  synchronized void closeInterval(boolean connected) {
+  synchronized void closeInterval(boolean connected, boolean diskBehind) {
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
-    if (shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
+    if (diskBehind || shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
       congestionLevel++;
     }
     shortestBacklogWait = Optional.empty();

@@ -1,5 +1,6 @@
 package dev.legate.storage.db;
 
+import org.rocksdb.RateLimiter;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -63,10 +64,15 @@ public final class Database implements AutoCloseable {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final long REFILL_PERIOD_MICROS = 10_000;
+
+  /** How far flushes and compactions lag behind the writes. */
+  public enum Debt { NONE, GROWING, NEAR_STALL }
+
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB rocks;
-  private final WriteOptions writeOptions;
+  private final WriteOptions writeOptions; private final RateLimiter backgroundLimiter;
   private final View latest;
   private final ReadCache readCache;
 
@@ -87,7 +93,7 @@ public final class Database implements AutoCloseable {
     NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
     var cache = track(new LRUCache(cacheBytes));
-    DBOptions options =
+    backgroundLimiter = track(new RateLimiter(Integer.MAX_VALUE, REFILL_PERIOD_MICROS)); DBOptions options =
         track(new DBOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
@@ -97,7 +103,7 @@ public final class Database implements AutoCloseable {
             // read-only after a full disk, until it is reopened (journal/library-audit.md).
             .setManualWalFlush(false)
             .setMaxTotalWalSize(cacheBytes / 2)
-            .setMaxBackgroundJobs(4)
+            .setMaxBackgroundJobs(4).setRateLimiter(backgroundLimiter)
             .setMaxOpenFiles(1024)
             .setBytesPerSync(1 << 20)
             .setWalBytesPerSync(1 << 20)
@@ -147,6 +153,25 @@ public final class Database implements AutoCloseable {
    */
   public boolean hasWriteFailure() {
     return lastWriteFailed;
+  }
+
+  /** Limits the rate at which flushes and compactions write. */
+  public void setBackgroundBytesPerSecond(long bytesPerSecond) { run(() -> backgroundLimiter.setBytesPerSecond(bytesPerSecond)); }
+
+  public long countBackgroundBytes() { return call(backgroundLimiter::getTotalBytesThrough); }
+
+  /** RocksDB slows writes down at 3 full memtables or 20 level-0 files in one family. */
+  public Debt getDebt() {
+    return call(() -> {
+      long memtableCount = 0;
+      long fileCount = 0;
+      for (ColumnFamilyHandle family : families) {
+        memtableCount = Math.max(memtableCount, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
+        fileCount = Math.max(fileCount, Long.parseLong(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+      }
+      if (memtableCount >= 3 || fileCount >= 16) { return Debt.NEAR_STALL; }
+      return memtableCount == 2 || fileCount >= 10 ? Debt.GROWING : Debt.NONE;
+    });
   }
 
   /** Returns a view in which each read sees the latest write. */

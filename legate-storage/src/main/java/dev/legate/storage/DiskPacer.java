@@ -1,0 +1,128 @@
+package dev.legate.storage;
+
+import java.nio.file.Path;
+import java.util.concurrent.ScheduledExecutorService;
+import java.time.Duration;
+import dev.legate.storage.db.Database;
+import org.slf4j.Logger;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.TimeUnit;
+import java.nio.channels.FileChannel;
+import org.slf4j.LoggerFactory;
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAdder;
+import java.nio.file.StandardOpenOption;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executors;
+import com.google.common.util.concurrent.RateLimiter;
+
+/**
+ * Paces the database's flushes and compactions, repacking and scrubbing, so that they build no queue
+ * in a slow disk. Each acknowledgement waits for a sync, and a sync waits behind that queue. The
+ * pacer times a small synced write of its own while such work runs.
+ */
+final class DiskPacer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(DiskPacer.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A probe that is this much slower than the fastest one has waited in a queue. */
+  private static final long MAX_QUEUEING_NANOS = Duration.ofMillis(40).toNanos();
+
+  private static final long MIN_BYTES_PER_SECOND = 8 << 20;
+  private static final long MAX_BYTES_PER_SECOND = 2L << 30;
+  private static final double DECREASE_FACTOR = 0.7;
+  private static final double GROWTH_FACTOR = 1.01;
+
+  /** Maintenance can wait, and the database cannot. */
+  private static final double MAINTENANCE_FRACTION = 0.5;
+
+  private final Database database;
+  private final long maxMaintenanceBytesPerSecond;
+  private final RateLimiter maintenanceLimiter;
+  private final LongAdder maintenanceBytes = new LongAdder();
+  private final Path probeFile;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("disk-pacer").daemon().factory());
+  private double bytesPerSecond = MAX_BYTES_PER_SECOND;
+  private long fastestProbeNanos = Long.MAX_VALUE;
+  private long pacedBytes;
+  private long sampleNanos = System.nanoTime();
+  private volatile boolean behind;
+
+  DiskPacer(NodeResources resources, Path probeFile) {
+    database = resources.database();
+    maxMaintenanceBytesPerSecond = resources.config().maintenanceBytesPerSecond();
+    maintenanceLimiter = RateLimiter.create((double) maxMaintenanceBytesPerSecond);
+    this.probeFile = probeFile;
+    var _ = executor.scheduleWithFixedDelay(this::tryAdjustRate, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  void acquireForMaintenance(int byteCount) {
+    maintenanceLimiter.acquire(Math.max(byteCount, 1));
+    maintenanceBytes.add(byteCount);
+  }
+
+  /** Returns whether the database takes writes faster than it can flush them at the present rate. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    boolean _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
+  }
+
+  private void tryAdjustRate() {
+    try {
+      adjustRate();
+    } catch (IOException | RuntimeException e) {
+      // The writes that matter report a failed or full disk themselves.
+      logger.debug("Cannot probe the disk", e);
+    }
+  }
+
+  private void adjustRate() throws IOException {
+    if (countPacedBytes() == pacedBytes && !behind) {
+      sampleNanos = System.nanoTime();
+      return;
+    }
+    long probeNanos = probeDisk();
+    fastestProbeNanos = Math.min(fastestProbeNanos, probeNanos);
+    long nowNanos = System.nanoTime();
+    long totalBytes = countPacedBytes();
+    double achievedRate = (totalBytes - pacedBytes) * 1e9 / (nowNanos - sampleNanos);
+    pacedBytes = totalBytes;
+    sampleNanos = nowNanos;
+
+    Database.Debt debt = database.getDebt();
+    behind = debt != Database.Debt.NONE;
+    if (debt == Database.Debt.NEAR_STALL) {
+      // A stalled database delays writes for longer than any queue.
+      bytesPerSecond *= 2;
+    } else if (probeNanos - fastestProbeNanos > MAX_QUEUEING_NANOS) {
+      // A long wait shows that the disk was saturated, and so that the achieved rate is its limit.
+      boolean saturated = probeNanos > 4 * MAX_QUEUEING_NANOS;
+      bytesPerSecond = DECREASE_FACTOR * (saturated ? Math.min(achievedRate, bytesPerSecond) : bytesPerSecond);
+    } else {
+      bytesPerSecond *= GROWTH_FACTOR;
+    }
+    bytesPerSecond = Math.clamp(bytesPerSecond, (double) MIN_BYTES_PER_SECOND, (double) MAX_BYTES_PER_SECOND);
+    database.setBackgroundBytesPerSecond((long) bytesPerSecond);
+    maintenanceLimiter.setRate(Math.min((double) maxMaintenanceBytesPerSecond, MAINTENANCE_FRACTION * bytesPerSecond));
+  }
+
+  private long countPacedBytes() {
+    return database.countBackgroundBytes() + maintenanceBytes.sum();
+  }
+
+  private long probeDisk() throws IOException {
+    try (FileChannel channel = FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(1));
+      long startNanos = System.nanoTime();
+      channel.force(/* metaData= */ false);
+      return System.nanoTime() - startNanos;
+    }
+  }
+}
