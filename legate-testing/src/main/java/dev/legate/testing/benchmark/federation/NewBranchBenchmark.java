@@ -1,5 +1,12 @@
 package dev.legate.testing.benchmark.federation;
 
+import java.io.IOException;
+import java.util.Map;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.PackBuilder;
+import static java.util.Objects.requireNonNull;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PushReport;
@@ -49,6 +56,7 @@ public final class NewBranchBenchmark extends FederationBenchmark {
             createTeam(cluster, "replica's projects", List.of(remote)),
             createTeam(cluster, "primary's projects", List.of(central)),
             createTeam(cluster, "shared projects", List.of(remote, central)));
+    List<Integer> reviewNumbers = Parallel.map(projectCount, index -> openReview(new Developer(cluster.admin(), cluster.primary()), teams.getLast().projects().get(index)));
     Polling.waitUntil(
         settleTime,
         () ->
@@ -72,6 +80,8 @@ public final class NewBranchBenchmark extends FederationBenchmark {
         }
       }
     }
+    List<Boolean> outcomes = Parallel.map(projectCount, index -> writeWithoutLease(remote, teams.getLast().projects().get(index), reviewNumbers.get(index)));
+    report("shared projects, site names, uploads and comments, % accepted", 100.0 * Collections.frequency(outcomes, true) / projectCount);
     cluster.healLink();
     cluster.awaitConvergence();
     TrackedBranch.verifyAll(cluster, branches);
@@ -94,6 +104,26 @@ public final class NewBranchBenchmark extends FederationBenchmark {
       waitUntil("a personal scope", () -> isOwner(developer, project, developer.user().login()));
     }
     return project;
+  }
+
+  private int openReview(Developer developer, TestProject project) {
+    TrackedBranch main = new TrackedBranch(developer.user(), project, "main");
+    main.push(developer.site());
+    return main.fork(developer.site().name() + "/review").push(developer.site(), "review.create").reviewNumbers().getFirst();
+  }
+
+  /** Returns whether the writes that need nothing from the other site were all accepted. */
+  private boolean writeWithoutLease(Developer developer, TestProject project, int reviewNumber) throws IOException {
+    TestSite site = developer.site();
+    TrackedBranch own = new TrackedBranch(developer.user(), project, site.name() + "/topic");
+    branches.add(own);
+    SmartHttpClient client = site.smartHttp(developer.user(), project);
+    PackBuilder pack = new PackBuilder();
+    SyntheticCommit upload = new SyntheticCommit(requireNonNull(client.listRefs().get("refs/heads/main")), Map.of()).createChild(pack, "data", new byte[1], "Replace data");
+    return own.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES).isAcknowledged()
+        && own.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES).isAcknowledged()
+        && client.push(RefCommand.create("refs/for/main", upload.id()), pack.build()).isAcknowledged()
+        && site.api(developer.user()).send("POST", project.apiPath("/issues/" + reviewNumber + "/comments"), Map.of("body", "Comment")).status() == 201;
   }
 
   private static boolean ownsCommonPrefixes(Developer developer, TestProject project) {
