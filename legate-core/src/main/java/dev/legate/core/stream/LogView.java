@@ -132,6 +132,10 @@ public final class LogView {
                     VersionVectors.covers(peerVector, logged.record()) || visitor.test(logged)));
   }
 
+  public Optional<LoggedRecord> findOldestMissing(VersionVector peerVector) {
+    return streamFirstMissingPositions(peerVector).sorted().mapToObj(this::find).flatMap(Optional::stream).findFirst();
+  }
+
   /** Like {@link #scanMissing}, from the newest record. */
   void scanMissingBackward(VersionVector peerVector, Predicate<LoggedRecord> visitor) {
     streamFirstMissingPositions(peerVector)

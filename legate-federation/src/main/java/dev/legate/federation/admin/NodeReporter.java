@@ -133,12 +133,7 @@ final class NodeReporter {
             .setRecordCount(outbox.getPendingRecords())
             .setByteCount(outbox.getPendingBytes())
             .setProjectCount(1);
-    log.scanMissing(
-        outbox.getAcknowledged(),
-        oldest -> {
-          totals.setLagMillis(Math.max(0, site.clock().millis() - oldest.record().getTimeMillis()));
-          return false;
-        });
+    log.findOldestMissing(outbox.getAcknowledged()).ifPresent(oldest -> totals.setLagMillis(Math.max(0, site.clock().millis() - oldest.record().getTimeMillis())));
     return totals.build();
   }
 

@@ -48,6 +48,9 @@ public final class EarlyDelivery {
   private static final int MIN_BACKLOG_RECORDS = 64;
   private static final long MIN_BACKLOG_BYTES = 8 << 20;
 
+/** A busy project always has many younger records whose acknowledgement is on its way. */
+private static final long MIN_BACKLOG_AGE_MILLIS = 1500;
+
   // Early records cross the link again in their stream, so a long chain just waits for that.
   private static final long MAX_TOTAL_BYTES = 32 << 20;
   private static final int MAX_RECORD_COUNT = 1000;
@@ -79,8 +82,7 @@ public final class EarlyDelivery {
     OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
     if (subjects.isEmpty()
         || !site.config().orderPerRef()
-        || (outbox.getPendingRecords() < MIN_BACKLOG_RECORDS
-            && outbox.getPendingBytes() < MIN_BACKLOG_BYTES)) {
+        || !hasBacklog(projectId, outbox)) {
       return log.getApplied();
     }
     try (ProjectHandle project = site.cluster().read(projectId)) {
@@ -93,6 +95,13 @@ public final class EarlyDelivery {
       logger.debug("Records of project {} wait for their stream to {}", projectId, peer, e);
     }
     return log.getApplied();
+  }
+
+  private boolean hasBacklog(long projectId, OutboxState outbox) {
+    return outbox.getPendingBytes() >= MIN_BACKLOG_BYTES
+        || (outbox.getPendingRecords() >= MIN_BACKLOG_RECORDS
+            && site.readStale(projectId, view -> view.log().findOldestMissing(outbox.getAcknowledged()))
+                .filter(oldest -> site.clock().millis() - oldest.record().getTimeMillis() > MIN_BACKLOG_AGE_MILLIS).isPresent());
   }
 
   private boolean trySend(ProjectView view, StreamKey key, List<LoggedRecord> records) {
