@@ -276,9 +276,12 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return shards.get(shardId).isLeader();
   }
 
-  @Override public boolean isDiskBehind() { return context.store().isDiskBehind(); }
+  @Override
+  public boolean isDiskBehind() {
+    return context.store().isDiskBehind();
+  }
 
-@Override
+  @Override
   public boolean isReady() {
     if (draining || !catalog.isCurrent()) {
       return false;

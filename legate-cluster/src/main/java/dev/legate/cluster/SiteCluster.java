@@ -93,9 +93,9 @@ public interface SiteCluster {
   boolean isReady();
 
   /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
-boolean isDiskBehind();
+  boolean isDiskBehind();
 
-void addRecordListener(RecordListener listener);
+  void addRecordListener(RecordListener listener);
 
   void addLeadershipListener(LeadershipListener listener);
 

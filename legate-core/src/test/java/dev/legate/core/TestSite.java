@@ -71,6 +71,10 @@ public final class TestSite {
 
   /** Returns the number of a new review. */
   public int openReview() {
+    return accept(buildUpload()).getReviews(0).getNumber();
+  }
+
+  public Command.Builder buildUpload() {
     String id = "%020x%020x".formatted(name.hashCode(), ++reviewCount);
     RefUpdate.Builder update = RefUpdate.newBuilder().setName("refs/for/main").setNewId(id);
     update
@@ -78,10 +82,7 @@ public final class TestSite {
         .setTargetBranch("main")
         .addCommits(
             UploadedCommit.newBuilder().setId(id).setChangeId("I" + id).setSubject("Subject"));
-    return accept(
-            Command.newBuilder().setActor(ADMIN).setPush(Push.newBuilder().addUpdates(update)))
-        .getReviews(0)
-        .getNumber();
+    return Command.newBuilder().setActor(ADMIN).setPush(Push.newBuilder().addUpdates(update));
   }
 
   public void grant(String scope, TestSite site) {

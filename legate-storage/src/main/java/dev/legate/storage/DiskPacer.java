@@ -1,25 +1,25 @@
 package dev.legate.storage;
 
-import java.nio.file.Path;
-import java.util.concurrent.ScheduledExecutorService;
-import java.time.Duration;
-import dev.legate.storage.db.Database;
-import org.slf4j.Logger;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.TimeUnit;
-import java.nio.channels.FileChannel;
-import org.slf4j.LoggerFactory;
-import java.io.IOException;
-import java.util.concurrent.atomic.LongAdder;
-import java.nio.file.StandardOpenOption;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Executors;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.storage.db.Database;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Paces the database's flushes and compactions, repacking and scrubbing, so that they build no queue
- * in a slow disk. Each acknowledgement waits for a sync, and a sync waits behind that queue. The
- * pacer times a small synced write of its own while such work runs.
+ * Paces the database's flushes and compactions, repacking and scrubbing, so that they build no
+ * queue in a slow disk. Each acknowledgement waits for a sync, and a sync waits behind that queue.
+ * The pacer times a small synced write of its own while such work runs.
  */
 final class DiskPacer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DiskPacer.class);
@@ -43,7 +43,8 @@ final class DiskPacer implements AutoCloseable {
   private final LongAdder maintenanceBytes = new LongAdder();
   private final Path probeFile;
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("disk-pacer").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("disk-pacer").daemon().factory());
   private double bytesPerSecond = MAX_BYTES_PER_SECOND;
   private long fastestProbeNanos = Long.MAX_VALUE;
   private long pacedBytes;
@@ -55,7 +56,9 @@ final class DiskPacer implements AutoCloseable {
     maxMaintenanceBytesPerSecond = resources.config().maintenanceBytesPerSecond();
     maintenanceLimiter = RateLimiter.create((double) maxMaintenanceBytesPerSecond);
     this.probeFile = probeFile;
-    var _ = executor.scheduleWithFixedDelay(this::tryAdjustRate, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::tryAdjustRate, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   void acquireForMaintenance(int byteCount) {
@@ -63,7 +66,9 @@ final class DiskPacer implements AutoCloseable {
     maintenanceBytes.add(byteCount);
   }
 
-  /** Returns whether the database takes writes faster than it can flush them at the present rate. */
+  /**
+   * Returns whether the database takes writes faster than it can flush them at the present rate.
+   */
   boolean isBehind() {
     return behind;
   }
@@ -104,13 +109,16 @@ final class DiskPacer implements AutoCloseable {
     } else if (probeNanos - fastestProbeNanos > MAX_QUEUEING_NANOS) {
       // A long wait shows that the disk was saturated, and so that the achieved rate is its limit.
       boolean saturated = probeNanos > 4 * MAX_QUEUEING_NANOS;
-      bytesPerSecond = DECREASE_FACTOR * (saturated ? Math.min(achievedRate, bytesPerSecond) : bytesPerSecond);
+      bytesPerSecond =
+          DECREASE_FACTOR * (saturated ? Math.min(achievedRate, bytesPerSecond) : bytesPerSecond);
     } else {
       bytesPerSecond *= GROWTH_FACTOR;
     }
-    bytesPerSecond = Math.clamp(bytesPerSecond, (double) MIN_BYTES_PER_SECOND, (double) MAX_BYTES_PER_SECOND);
+    bytesPerSecond =
+        Math.clamp(bytesPerSecond, (double) MIN_BYTES_PER_SECOND, (double) MAX_BYTES_PER_SECOND);
     database.setBackgroundBytesPerSecond((long) bytesPerSecond);
-    maintenanceLimiter.setRate(Math.min((double) maxMaintenanceBytesPerSecond, MAINTENANCE_FRACTION * bytesPerSecond));
+    maintenanceLimiter.setRate(
+        Math.min((double) maxMaintenanceBytesPerSecond, MAINTENANCE_FRACTION * bytesPerSecond));
   }
 
   private long countPacedBytes() {
@@ -118,7 +126,8 @@ final class DiskPacer implements AutoCloseable {
   }
 
   private long probeDisk() throws IOException {
-    try (FileChannel channel = FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.allocate(1));
       long startNanos = System.nanoTime();
       channel.force(/* metaData= */ false);

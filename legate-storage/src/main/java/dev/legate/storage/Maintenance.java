@@ -64,7 +64,8 @@ final class Maintenance implements AutoCloseable {
    * @param shards a live view of the open shards
    * @param scrubMarker a file whose modification time is the end of the last scrub
    */
-  Maintenance(NodeResources resources, DiskPacer pacer, Collection<ShardStore> shards, Path scrubMarker)
+  Maintenance(
+      NodeResources resources, DiskPacer pacer, Collection<ShardStore> shards, Path scrubMarker)
       throws IOException {
     this.resources = resources;
     this.shards = shards;

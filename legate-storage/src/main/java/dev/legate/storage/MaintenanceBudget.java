@@ -19,7 +19,8 @@ final class MaintenanceBudget {
   private final DiskPacer pacer;
   private final RateLimiter cpuMicros;
 
-  MaintenanceBudget(StorageConfig config, DiskPacer pacer) { this.pacer = pacer;
+  MaintenanceBudget(StorageConfig config, DiskPacer pacer) {
+    this.pacer = pacer;
     cpuMicros = RateLimiter.create(config.maintenanceProcessors() * 1e6);
   }
 

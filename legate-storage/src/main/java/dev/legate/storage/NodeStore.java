@@ -26,12 +26,15 @@ public final class NodeStore implements AutoCloseable {
   private final Path directory;
   private final NodeResources resources;
   private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
-  private final DiskPacer pacer; private final Maintenance maintenance;
+  private final DiskPacer pacer;
+  private final Maintenance maintenance;
 
   private NodeStore(Path directory, NodeResources resources) throws IOException {
     this.directory = directory;
     this.resources = resources;
-    this.pacer = new DiskPacer(resources, directory.resolve(DATABASE_DIRECTORY, "sync-probe")); this.maintenance = new Maintenance(resources, pacer, shards.values(), directory.resolve("last-scrub"));
+    this.pacer = new DiskPacer(resources, directory.resolve(DATABASE_DIRECTORY, "sync-probe"));
+    this.maintenance =
+        new Maintenance(resources, pacer, shards.values(), directory.resolve("last-scrub"));
   }
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
@@ -85,10 +88,14 @@ public final class NodeStore implements AutoCloseable {
     resources.disk().requireSpaceForUpload();
   }
 
-  /** Returns whether writes arrive faster than the disk absorbs them. Those that can wait should. */
-public boolean isDiskBehind() { return pacer.isBehind(); }
+  /**
+   * Returns whether writes arrive faster than the disk absorbs them. Those that can wait should.
+   */
+  public boolean isDiskBehind() {
+    return pacer.isBehind();
+  }
 
-/** Returns whether the database has failed a checksum, after which it cannot be opened again. */
+  /** Returns whether the database has failed a checksum, after which it cannot be opened again. */
   public boolean isDatabaseCorrupt() {
     return resources.database().isCorrupt();
   }
@@ -106,7 +113,8 @@ public boolean isDiskBehind() { return pacer.isBehind(); }
 
   @Override
   public void close() {
-    maintenance.close(); pacer.close();
+    maintenance.close();
+    pacer.close();
     resources.database().close();
   }
 

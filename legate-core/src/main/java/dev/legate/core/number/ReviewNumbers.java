@@ -57,7 +57,8 @@ public final class ReviewNumbers {
 
   /** Returns whether {@code refusal} says that the site has no review number left. */
   public static boolean isExhaustion(Refusal refusal) {
-    return refusal.getCode() == Code.UNAVAILABLE && refusal.getSubject().equals(SUBJECT);
+    // No other refusal with this code names a site. A push replaces the subject with its ref.
+    return refusal.getCode() == Code.UNAVAILABLE && !refusal.getOwner().isEmpty();
   }
 
   public static boolean isOverflow(int number) {
@@ -125,7 +126,7 @@ public final class ReviewNumbers {
       throw new RefusedException(
           Refusal.newBuilder()
               .setCode(Code.UNAVAILABLE)
-              .setSubject(SUBJECT)
+              .setOwner(view.state().getPrimary())
               .setMessage(
                   "%s has no review numbers until %s grants a block"
                       .formatted(site.getName(), view.state().getPrimary()))

@@ -133,7 +133,11 @@ public final class LogView {
   }
 
   public Optional<LoggedRecord> findOldestMissing(VersionVector peerVector) {
-    return streamFirstMissingPositions(peerVector).sorted().mapToObj(this::find).flatMap(Optional::stream).findFirst();
+    return streamFirstMissingPositions(peerVector)
+        .sorted()
+        .mapToObj(this::find)
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   /** Like {@link #scanMissing}, from the newest record. */

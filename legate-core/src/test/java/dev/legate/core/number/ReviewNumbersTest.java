@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +37,8 @@ class ReviewNumbersTest {
     frankfurt.accept(buildReserve(30));
     bangalore.incarnation = 1;
     bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
+    assertThat(bangalore.expectRefusal(bangalore.buildUpload(), Code.UNAVAILABLE))
+        .matches(ReviewNumbers::isExhaustion);
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     frankfurt.accept(buildReserve(5));

@@ -133,7 +133,10 @@ final class NodeReporter {
             .setRecordCount(outbox.getPendingRecords())
             .setByteCount(outbox.getPendingBytes())
             .setProjectCount(1);
-    log.findOldestMissing(outbox.getAcknowledged()).ifPresent(oldest -> totals.setLagMillis(Math.max(0, site.clock().millis() - oldest.record().getTimeMillis())));
+    log.findOldestMissing(outbox.getAcknowledged())
+        .ifPresent(oldest ->
+            totals.setLagMillis(
+                Math.max(0, site.clock().millis() - oldest.record().getTimeMillis())));
     return totals.build();
   }
 

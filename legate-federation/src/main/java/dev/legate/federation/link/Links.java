@@ -61,7 +61,10 @@ public final class Links {
         .repeat(
             "measure congestion",
             interval,
-            () -> credits.closeInterval(list().stream().allMatch(PeerLink::isConnected), site.cluster().isDiskBehind()));
+            () ->
+                credits.closeInterval(
+                    list().stream().allMatch(PeerLink::isConnected),
+                    site.cluster().isDiskBehind()));
   }
 
   /** Returns the links in the order in which their sites joined. */

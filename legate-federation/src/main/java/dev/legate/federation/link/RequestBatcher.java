@@ -1,8 +1,6 @@
 package dev.legate.federation.link;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
 import dev.legate.federation.proto.SiteRequest;
@@ -12,15 +10,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets small idempotent requests to one node share a call. A request waits only while calls leave
- * more often than every {@link #CALL_INTERVAL_NANOS} on average. The first caller of a batch sends it.
+ * more often than every {@link #CALL_INTERVAL_NANOS} on average. The first caller of a batch sends
+ * it.
  */
 final class RequestBatcher {
-  private static final long CALL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos(); private static final long BURST_NANOS = 10 * CALL_INTERVAL_NANOS;
+  private static final long CALL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long BURST_NANOS = 10 * CALL_INTERVAL_NANOS;
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
   private static final class OpenBatch {
@@ -54,7 +55,9 @@ final class RequestBatcher {
       }
     }
     if (index == 0) {
-      boolean _ = Uninterruptibles.awaitUninterruptibly(batch.closed, Duration.ofNanos(nextCallNanos.get() - System.nanoTime()));
+      boolean _ =
+          Uninterruptibles.awaitUninterruptibly(
+              batch.closed, Duration.ofNanos(nextCallNanos.get() - System.nanoTime()));
       closeBatch(batch);
       sendBatch(batch);
     }
@@ -75,7 +78,9 @@ final class RequestBatcher {
   private synchronized void closeBatch(OpenBatch batch) {
     if (batch.equals(openBatch)) {
       openBatch = null;
-      long nowNanos = System.nanoTime(); nextCallNanos.set(Math.clamp(nextCallNanos.get(), nowNanos - BURST_NANOS, nowNanos) + CALL_INTERVAL_NANOS);
+      long nowNanos = System.nanoTime();
+      nextCallNanos.set(
+          Math.clamp(nextCallNanos.get(), nowNanos - BURST_NANOS, nowNanos) + CALL_INTERVAL_NANOS);
       batch.closed.countDown();
     }
   }

@@ -48,8 +48,8 @@ public final class EarlyDelivery {
   private static final int MIN_BACKLOG_RECORDS = 64;
   private static final long MIN_BACKLOG_BYTES = 8 << 20;
 
-/** A busy project always has many younger records whose acknowledgement is on its way. */
-private static final long MIN_BACKLOG_AGE_MILLIS = 1500;
+  /** A busy project always has many younger records whose acknowledgement is on its way. */
+  private static final long MIN_BACKLOG_AGE_MILLIS = 1500;
 
   // Early records cross the link again in their stream, so a long chain just waits for that.
   private static final long MAX_TOTAL_BYTES = 32 << 20;
@@ -80,9 +80,7 @@ private static final long MIN_BACKLOG_AGE_MILLIS = 1500;
   public VersionVector deliverAhead(
       long projectId, String peer, LogState log, List<String> subjects) {
     OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
-    if (subjects.isEmpty()
-        || !site.config().orderPerRef()
-        || !hasBacklog(projectId, outbox)) {
+    if (subjects.isEmpty() || !site.config().orderPerRef() || !hasBacklog(projectId, outbox)) {
       return log.getApplied();
     }
     try (ProjectHandle project = site.cluster().read(projectId)) {
@@ -100,8 +98,12 @@ private static final long MIN_BACKLOG_AGE_MILLIS = 1500;
   private boolean hasBacklog(long projectId, OutboxState outbox) {
     return outbox.getPendingBytes() >= MIN_BACKLOG_BYTES
         || (outbox.getPendingRecords() >= MIN_BACKLOG_RECORDS
-            && site.readStale(projectId, view -> view.log().findOldestMissing(outbox.getAcknowledged()))
-                .filter(oldest -> site.clock().millis() - oldest.record().getTimeMillis() > MIN_BACKLOG_AGE_MILLIS).isPresent());
+            && site.readStale(
+                    projectId, view -> view.log().findOldestMissing(outbox.getAcknowledged()))
+                .filter(oldest ->
+                    site.clock().millis() - oldest.record().getTimeMillis()
+                        > MIN_BACKLOG_AGE_MILLIS)
+                .isPresent());
   }
 
   private boolean trySend(ProjectView view, StreamKey key, List<LoggedRecord> records) {

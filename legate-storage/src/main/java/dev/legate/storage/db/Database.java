@@ -1,6 +1,5 @@
 package dev.legate.storage.db;
 
-import org.rocksdb.RateLimiter;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -34,6 +33,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -67,12 +67,17 @@ public final class Database implements AutoCloseable {
   private static final long REFILL_PERIOD_MICROS = 10_000;
 
   /** How far flushes and compactions lag behind the writes. */
-  public enum Debt { NONE, GROWING, NEAR_STALL }
+  public enum Debt {
+    NONE,
+    GROWING,
+    NEAR_STALL
+  }
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB rocks;
-  private final WriteOptions writeOptions; private final RateLimiter backgroundLimiter;
+  private final WriteOptions writeOptions;
+  private final RateLimiter backgroundLimiter;
   private final View latest;
   private final ReadCache readCache;
 
@@ -93,7 +98,8 @@ public final class Database implements AutoCloseable {
     NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
     var cache = track(new LRUCache(cacheBytes));
-    backgroundLimiter = track(new RateLimiter(Integer.MAX_VALUE, REFILL_PERIOD_MICROS)); DBOptions options =
+    backgroundLimiter = track(new RateLimiter(Integer.MAX_VALUE, REFILL_PERIOD_MICROS));
+    DBOptions options =
         track(new DBOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
@@ -103,7 +109,8 @@ public final class Database implements AutoCloseable {
             // read-only after a full disk, until it is reopened (journal/library-audit.md).
             .setManualWalFlush(false)
             .setMaxTotalWalSize(cacheBytes / 2)
-            .setMaxBackgroundJobs(4).setRateLimiter(backgroundLimiter)
+            .setMaxBackgroundJobs(4)
+            .setRateLimiter(backgroundLimiter)
             .setMaxOpenFiles(1024)
             .setBytesPerSync(1 << 20)
             .setWalBytesPerSync(1 << 20)
@@ -156,9 +163,13 @@ public final class Database implements AutoCloseable {
   }
 
   /** Limits the rate at which flushes and compactions write. */
-  public void setBackgroundBytesPerSecond(long bytesPerSecond) { run(() -> backgroundLimiter.setBytesPerSecond(bytesPerSecond)); }
+  public void setBackgroundBytesPerSecond(long bytesPerSecond) {
+    run(() -> backgroundLimiter.setBytesPerSecond(bytesPerSecond));
+  }
 
-  public long countBackgroundBytes() { return call(backgroundLimiter::getTotalBytesThrough); }
+  public long countBackgroundBytes() {
+    return call(backgroundLimiter::getTotalBytesThrough);
+  }
 
   /** RocksDB slows writes down at 3 full memtables or 20 level-0 files in one family. */
   public Debt getDebt() {
@@ -166,10 +177,17 @@ public final class Database implements AutoCloseable {
       long memtableCount = 0;
       long fileCount = 0;
       for (ColumnFamilyHandle family : families) {
-        memtableCount = Math.max(memtableCount, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
-        fileCount = Math.max(fileCount, Long.parseLong(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+        memtableCount =
+            Math.max(
+                memtableCount, rocks.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
+        fileCount =
+            Math.max(
+                fileCount,
+                Long.parseLong(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
       }
-      if (memtableCount >= 3 || fileCount >= 16) { return Debt.NEAR_STALL; }
+      if (memtableCount >= 3 || fileCount >= 16) {
+        return Debt.NEAR_STALL;
+      }
       return memtableCount == 2 || fileCount >= 10 ? Debt.GROWING : Debt.NONE;
     });
   }

@@ -74,7 +74,9 @@ class ForwardingTest {
     SmartHttpClient client = bangalore.smartHttp(user, project);
     client
         .push(RefCommand.delete(nested.ref(), client.listRefs().get(nested.ref())), new byte[0])
-        .requireAcknowledged(); cluster.awaitConvergence(); assertThat(nested.getOwner(frankfurt)).isEqualTo("bangalore");
+        .requireAcknowledged();
+    cluster.awaitConvergence();
+    assertThat(nested.getOwner(frankfurt)).isEqualTo("bangalore");
 
     branch.push(frankfurt);
 

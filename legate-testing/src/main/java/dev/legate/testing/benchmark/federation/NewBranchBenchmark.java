@@ -1,23 +1,24 @@
 package dev.legate.testing.benchmark.federation;
 
-import java.io.IOException;
-import java.util.Map;
-import dev.legate.testing.client.SmartHttpClient;
-import dev.legate.testing.client.SyntheticCommit;
-import dev.legate.testing.client.RefCommand;
-import dev.legate.testing.client.PackBuilder;
 import static java.util.Objects.requireNonNull;
+
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.benchmark.Parallel;
+import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -56,7 +57,13 @@ public final class NewBranchBenchmark extends FederationBenchmark {
             createTeam(cluster, "replica's projects", List.of(remote)),
             createTeam(cluster, "primary's projects", List.of(central)),
             createTeam(cluster, "shared projects", List.of(remote, central)));
-    List<Integer> reviewNumbers = Parallel.map(projectCount, index -> openReview(new Developer(cluster.admin(), cluster.primary()), teams.getLast().projects().get(index)));
+    List<Integer> reviewNumbers =
+        Parallel.map(
+            projectCount,
+            index ->
+                openReview(
+                    new Developer(cluster.admin(), cluster.primary()),
+                    teams.getLast().projects().get(index)));
     Polling.waitUntil(
         settleTime,
         () ->
@@ -80,8 +87,15 @@ public final class NewBranchBenchmark extends FederationBenchmark {
         }
       }
     }
-    List<Boolean> outcomes = Parallel.map(projectCount, index -> writeWithoutLease(remote, teams.getLast().projects().get(index), reviewNumbers.get(index)));
-    report("shared projects, site names, uploads and comments, % accepted", 100.0 * Collections.frequency(outcomes, true) / projectCount);
+    List<Boolean> outcomes =
+        Parallel.map(
+            projectCount,
+            index ->
+                writeWithoutLease(
+                    remote, teams.getLast().projects().get(index), reviewNumbers.get(index)));
+    report(
+        "shared projects, site names, uploads and comments, % accepted",
+        100.0 * Collections.frequency(outcomes, true) / projectCount);
     cluster.healLink();
     cluster.awaitConvergence();
     TrackedBranch.verifyAll(cluster, branches);
@@ -109,21 +123,36 @@ public final class NewBranchBenchmark extends FederationBenchmark {
   private int openReview(Developer developer, TestProject project) {
     TrackedBranch main = new TrackedBranch(developer.user(), project, "main");
     main.push(developer.site());
-    return main.fork(developer.site().name() + "/review").push(developer.site(), "review.create").reviewNumbers().getFirst();
+    return main.fork(developer.site().name() + "/review")
+        .push(developer.site(), "review.create")
+        .reviewNumbers()
+        .getFirst();
   }
 
   /** Returns whether the writes that need nothing from the other site were all accepted. */
-  private boolean writeWithoutLease(Developer developer, TestProject project, int reviewNumber) throws IOException {
+  private boolean writeWithoutLease(Developer developer, TestProject project, int reviewNumber)
+      throws IOException {
     TestSite site = developer.site();
     TrackedBranch own = new TrackedBranch(developer.user(), project, site.name() + "/topic");
     branches.add(own);
     SmartHttpClient client = site.smartHttp(developer.user(), project);
     PackBuilder pack = new PackBuilder();
-    SyntheticCommit upload = new SyntheticCommit(requireNonNull(client.listRefs().get("refs/heads/main")), Map.of()).createChild(pack, "data", new byte[1], "Replace data");
-    return own.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES).isAcknowledged()
+    SyntheticCommit upload =
+        new SyntheticCommit(requireNonNull(client.listRefs().get("refs/heads/main")), Map.of())
+            .createChild(pack, "data", new byte[1], "Replace data");
+    boolean created = own.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES).isAcknowledged();
+    return created
         && own.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES).isAcknowledged()
-        && client.push(RefCommand.create("refs/for/main", upload.id()), pack.build()).isAcknowledged()
-        && site.api(developer.user()).send("POST", project.apiPath("/issues/" + reviewNumber + "/comments"), Map.of("body", "Comment")).status() == 201;
+        && client
+            .push(RefCommand.create("refs/for/main", upload.id()), pack.build())
+            .isAcknowledged()
+        && site.api(developer.user())
+                .send(
+                    "POST",
+                    project.apiPath("/issues/" + reviewNumber + "/comments"),
+                    Map.of("body", "Comment"))
+                .status()
+            == 201;
   }
 
   private static boolean ownsCommonPrefixes(Developer developer, TestProject project) {
