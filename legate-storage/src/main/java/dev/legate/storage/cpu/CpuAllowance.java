@@ -89,12 +89,13 @@ final class CpuAllowance {
     double elapsedNanos = (double) (nowNanos - sampleNanos);
     double spareProcessors =
         targetUtilization * processorCount - (cpuNanos - sampleCpuNanos) / elapsedNanos;
+    // Owners that never wait are charged on top of the allowance, which must not raise it.
+    double usedProcessors = Math.min(contendedProcessors, chargedNanos / elapsedNanos);
     double minProcessors =
         Math.max(
             MIN_PROCESSOR_FRACTION * processorCount,
             MIN_FOREGROUND_FRACTION * foregroundNanos / elapsedNanos);
-    contendedProcessors =
-        Math.max(minProcessors, chargedNanos / elapsedNanos + GAIN * spareProcessors);
+    contendedProcessors = Math.max(minProcessors, usedProcessors + GAIN * spareProcessors);
     sampleNanos = nowNanos;
     sampleCpuNanos = cpuNanos;
     chargedNanos = 0;

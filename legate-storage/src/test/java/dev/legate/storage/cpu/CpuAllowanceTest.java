@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CpuAllowanceTest {
   private long nowNanos;
   private long cpuNanos;
+  private long extraChargeNanos;
   private final CpuAllowance allowance = new CpuAllowance(8, () -> cpuNanos, 0);
 
   @ParameterizedTest
@@ -22,6 +23,14 @@ class CpuAllowanceTest {
     double pacedProcessors = simulateLoad(foregroundProcessors, costFactor);
 
     assertThat(foregroundProcessors + costFactor * pacedProcessors).isCloseTo(4.8, within(0.05));
+  }
+
+  @Test
+  void countsAnOwnerThatNeverWaitsTowardTheTarget() {
+    extraChargeNanos = SAMPLE_INTERVAL_NANOS;
+
+    assertThat(simulateLoad(/* foregroundProcessors= */ 2, /* costFactor= */ 1))
+        .isCloseTo(1.8, within(0.05));
   }
 
   @Test
@@ -47,6 +56,8 @@ class CpuAllowanceTest {
       allowance.recordForeground("asha", 0, nowNanos);
       pacedProcessors = allowance.computeProcessors("ci", nowNanos);
       allowance.recordCharge((long) (pacedProcessors * SAMPLE_INTERVAL_NANOS));
+      allowance.recordCharge(extraChargeNanos);
+      cpuNanos += extraChargeNanos;
       cpuNanos +=
           (long) ((foregroundProcessors + costFactor * pacedProcessors) * SAMPLE_INTERVAL_NANOS);
       nowNanos += SAMPLE_INTERVAL_NANOS;
