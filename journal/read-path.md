@@ -38,3 +38,54 @@ X25519 and lose post-quantum key exchange. Later clients get ML-KEM, which was n
 - A clone that does not want the whole pack, such as `--single-branch` or any clone after a branch was
   deleted, copies entry by entry: about 1,150 ms of CPU, and one second more of wall time. Copying ranges
   of adjacent entries would close that gap; JGit's pack writer has no interface for it.
+
+## Fetches without JGit's UploadPack
+
+`--deepen` needed a boundary that JGit cannot compute. The profile at peak load gave a second reason: 88% of
+`UploadPack`'s time was the bitmap walk, which visits everything pushed since the last full repack to send one
+commit. Version 2 now has its own planner and pack writer.
+
+### Roofline
+
+Estimates, at 1.5 GB/s for SHA-1 and for a socket write.
+
+| | Work | CPU ms |
+|---|---|---|
+| Fetch of one commit | Two HTTP requests, 0.05 ms; about 25 objects found, inflated and hashed, 0.15 ms | 0.2 |
+| Clone of about 25 MiB | One read from the page cache, SHA-1, one socket write | 40 |
+
+### Gain
+
+`scripts/benchmark fetch --nodes 1 --cores 3 --monorepo-files 20000 --rounds 7`, builds alternating on one 8-core
+AMD EPYC VM. CPU milliseconds in the last round of each of three runs, with the compiler still busy. The two
+changes are in one commit, but affect different rows.
+
+| | Change | JGit | Own |
+|---|---|---|---|
+| Ref listing and fetch of one commit | Compare trees with their parents | 1.44, 1.27, 1.67 | 0.66, 0.64, 0.88 |
+| Clone of one branch | Copy entries in file order, selected by a bit set | 242, 229, 271 | 87, 92, 48 |
+
+A profiled run at 51 ms a clone copied the whole pack; the slower runs probably sent only part of theirs. Planning
+and writing are now a small part of a fetch. The rest is HTTP, waking threads, the request log and authorization.
+
+`scripts/benchmark read jgit.git --cores 2 --nodes 1 --rounds 3 --warm-up-rounds 2`, one run, with a profiler on
+Legate. The peer's CPU time no longer includes the idle node. Medians and ranges in milliseconds:
+
+| | `git http-backend` | Legate, HTTP |
+|---|---|---|
+| Clone, wall | 4,423 (3,859–4,537) | 4,095 (3,787–4,248) |
+| Clone, CPU | 660 (650–710) | 500 (500–530) |
+| Depth 1, wall | 1,108 (1,036–1,117) | 717 (664–783) |
+| Fetch of one commit, wall | 130 (113–181) | 78 (70–156) |
+| 100 fetches, CPU | 4,790 (4,610–4,920) | 930 (900–1,000) |
+
+### Costs and surprises
+
+- A shallow clone's pack is 5.6% larger than Git's, against 0.9% before, because whole objects are now compressed
+  for speed.
+- A fetch below 1 MiB sends a moved file again.
+- The first version announced every commit on a `--shallow-since` boundary, also one hidden behind another. A
+  later `--deepen` then failed. Random histories in the comparison with `git upload-pack` found that in 4 of 27
+  scenarios; the committed seed did not.
+- Reading a `fetch` command without a read index was rejected unbuilt: `include-tag` could miss a tag that the
+  client had just been shown by another node.

@@ -164,7 +164,7 @@ public final class CpuScheduler {
     private final @Nullable Task enclosingTask = currentTask.get();
     private final Bucket bucket;
     private final int earlierTaskCount;
-    private boolean isComputing;
+    private boolean hasCheckpoint;
     private long checkpointNanos;
     private long unchargedNanos;
 
@@ -174,12 +174,6 @@ public final class CpuScheduler {
         earlierTaskCount = bucket.taskCount++;
       }
       currentTask.set(this);
-    }
-
-    /** Charges CPU time that other threads spend for this task, and may sleep. */
-    public void charge(Duration cpuTime) {
-      bucket.charge(cpuTime.toNanos());
-      isComputing = false;
     }
 
     @Override
@@ -195,7 +189,7 @@ public final class CpuScheduler {
     @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields leaves its carrier.
     private void checkpoint(long maxIntervalNanos) {
       long nowNanos = System.nanoTime();
-      if (isComputing) {
+      if (hasCheckpoint) {
         unchargedNanos += Math.min(nowNanos - checkpointNanos, maxIntervalNanos);
       }
       if (unchargedNanos >= TIME_SLICE_NANOS) {
@@ -206,7 +200,7 @@ public final class CpuScheduler {
         }
         nowNanos = System.nanoTime();
       }
-      isComputing = true;
+      hasCheckpoint = true;
       checkpointNanos = nowNanos;
     }
   }

@@ -31,30 +31,27 @@ class CpuSchedulerTest {
     allowance.recordForeground("jonas", 0, System.nanoTime() + Duration.ofDays(1).toNanos());
     CpuScheduler queueing =
         new CpuScheduler(allowance, new CpuScheduler.Limits(1, 10, Duration.ZERO));
-    Thread computation =
-        startAndAwaitState(
-            Thread.State.TIMED_WAITING,
-            () -> {
-              try (CpuScheduler.Task task = queueing.startTask("ci")) {
-                task.charge(Duration.ofDays(1));
-              }
-            });
-    Thread firstRequest =
-        startAndAwaitState(Thread.State.WAITING, () -> queueing.startRequest("ci").close());
+    allowance.configure(/* maxProcessorCount= */ 0, 1);
 
-    assertThatThrownBy(() -> queueing.startRequest("ci"))
-        .hasMessageContaining("earlier requests of ci are still waiting");
-    assertThatNoException().isThrownBy(() -> queueing.startRequest("asha").close());
-    computation.interrupt();
-    computation.join();
-    firstRequest.interrupt();
-    firstRequest.join();
-  }
+    try (var _ = queueing.startTask("ci")) {
+      Thread flood =
+          Thread.ofPlatform()
+              .daemon()
+              .start(() -> {
+                while (!Thread.currentThread().isInterrupted()) {
+                  queueing.startRequest("ci").close();
+                }
+              });
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> flood.getState() == Thread.State.TIMED_WAITING);
 
-  private static Thread startAndAwaitState(Thread.State state, Runnable work) {
-    Thread thread = Thread.ofPlatform().daemon().start(work);
-    await().atMost(Duration.ofMinutes(1)).until(() -> thread.getState() == state);
-    return thread;
+      assertThatThrownBy(() -> queueing.startRequest("ci"))
+          .hasMessageContaining("earlier requests of ci are still waiting");
+      assertThatNoException().isThrownBy(() -> queueing.startRequest("asha").close());
+      flood.interrupt();
+      flood.join();
+    }
   }
 
   private void runRequest(String login) {
