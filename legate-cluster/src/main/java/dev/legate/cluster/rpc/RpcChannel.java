@@ -19,9 +19,10 @@ public final class RpcChannel {
 
   /**
    * Each stream buffers this much direct memory while its reader waits, as a proxying node does for
-   * a slow client. gRPC sets no limit on the sum of a connection's streams.
+   * a slow client. gRPC sets no limit on the sum of a connection's streams. A server has one window
+   * for all sites, so a caller that streams its request must keep to this one itself.
    */
-  static final int SAME_SITE_WINDOW_BYTES = 512 << 10;
+  public static final int SAME_SITE_WINDOW_BYTES = 512 << 10;
 
   private static final int MAX_TRAILER_BYTES = 1 << 20;
 

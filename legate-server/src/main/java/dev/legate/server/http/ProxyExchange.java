@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.server.proto.ProxyHeader;
@@ -69,7 +70,11 @@ final class ProxyExchange {
       sendBody(stream);
       reply = receivePart(stream);
     }
-    copyResponse(reply, stream);
+    copyResponsePart(reply);
+    while (!reply.getLast()) {
+      reply = receivePart(stream);
+      copyResponsePart(reply);
+    }
     return true;
   }
 
@@ -107,18 +112,52 @@ final class ProxyExchange {
   private void sendBody(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
     InputStream body = request.http().req().getInputStream();
     byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
+    int unmarkedBytes = 0;
+    boolean acknowledgementPending = false;
     for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
-      stream.send(
-          ProxyRequestPart.newBuilder().setContent(ByteString.copyFrom(buffer, 0, count)).build(),
-          idleTimeout);
+      ProxyRequestPart.Builder part =
+          ProxyRequestPart.newBuilder().setContent(ByteString.copyFrom(buffer, 0, count));
+      unmarkedBytes += count;
+      if (unmarkedBytes >= RpcChannel.SAME_SITE_WINDOW_BYTES) {
+        if (acknowledgementPending) {
+          awaitAcknowledgement(stream);
+        }
+        part.setNeedsAcknowledgement(true);
+        acknowledgementPending = true;
+        unmarkedBytes = 0;
+      }
+      stream.send(part.build(), idleTimeout);
     }
     stream.send(ProxyRequestPart.newBuilder().setLast(true).build(), idleTimeout);
   }
 
-  private void copyResponse(
-      ProxyResponsePart head, RpcStream<ProxyRequestPart, ProxyResponsePart> stream)
+  /** A handler can start its response before it has read the request. */
+  private void awaitAcknowledgement(RpcStream<ProxyRequestPart, ProxyResponsePart> stream)
       throws IOException {
+    for (ProxyResponsePart part = receivePart(stream);
+        !part.getAcknowledgement();
+        part = receivePart(stream)) {
+      copyResponsePart(part);
+    }
+  }
+
+  private void copyResponsePart(ProxyResponsePart part) throws IOException {
+    if (part.getAcknowledgement()) {
+      return;
+    }
     HttpServletResponse response = request.http().res();
+    if (part.getStatus() != 0) {
+      copyResponseHead(part, response);
+    }
+    streamReusable = part.getReusable();
+    part.getContent().writeTo(response.getOutputStream());
+    if (!part.getLast()) {
+      // The handler flushed, or filled its buffer.
+      response.flushBuffer();
+    }
+  }
+
+  private static void copyResponseHead(ProxyResponsePart head, HttpServletResponse response) {
     response.setStatus(head.getStatus());
     Set<String> seenNames = new HashSet<>();
     for (ProxyHeader header : head.getHeadersList()) {
@@ -128,15 +167,6 @@ final class ProxyExchange {
         response.addHeader(header.getName(), header.getValue());
       }
     }
-    ProxyResponsePart part = head;
-    while (!part.getLast()) {
-      part.getContent().writeTo(response.getOutputStream());
-      // The handler flushed, or filled its buffer.
-      response.flushBuffer();
-      part = receivePart(stream);
-    }
-    streamReusable = part.getReusable();
-    part.getContent().writeTo(response.getOutputStream());
   }
 
   private ProxyResponsePart receivePart(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) {

@@ -174,8 +174,12 @@ final class ProxyHttpStream implements HttpStream {
 
   private Content.Chunk receiveChunk() {
     try {
-      return toChunk(
-          requireNonNull(stream.receive(idleTimeout), "The request lacks its last part"));
+      ProxyRequestPart part =
+          requireNonNull(stream.receive(idleTimeout), "The request lacks its last part");
+      if (part.getNeedsAcknowledgement()) {
+        stream.send(ProxyResponsePart.newBuilder().setAcknowledgement(true).build(), idleTimeout);
+      }
+      return toChunk(part);
     } catch (RpcException e) {
       return Content.Chunk.from(new EofException(e));
     }

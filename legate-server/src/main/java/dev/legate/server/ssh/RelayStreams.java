@@ -1,6 +1,9 @@
 package dev.legate.server.ssh;
 
+import static com.google.common.util.concurrent.Uninterruptibles.tryAcquireUninterruptibly;
+
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
@@ -11,21 +14,39 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 
 /** Carries the two byte streams of a Git session over one RPC. */
-record RelayStreams(RpcStream<GitSessionPart, GitSessionPart> stream, Duration idleTimeout) {
+final class RelayStreams {
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** The serving node is silent during a long upload, and enforces the idle timeout itself. */
   private static final Duration MAX_SESSION_DURATION = Duration.ofHours(24);
+
+  private final RpcStream<GitSessionPart, GitSessionPart> stream;
+  private final Duration idleTimeout;
+
+  /** Each permit lets {@link #sendAll} run one more window ahead of the serving node. */
+  private final Semaphore windowPermits = new Semaphore(1);
+
+  RelayStreams(RpcStream<GitSessionPart, GitSessionPart> stream, Duration idleTimeout) {
+    this.stream = stream;
+    this.idleTimeout = idleTimeout;
+  }
 
   /** Forwards the client's bytes as they arrive. A failure shows up in {@link #receiveAll}. */
   void sendAll(InputStream client) {
     byte[] buffer = new byte[CHUNK_BYTES];
     try {
       try {
+        int unmarkedBytes = 0;
         for (int count = client.read(buffer); count >= 0; count = client.read(buffer)) {
           send(buffer, 0, count);
+          unmarkedBytes += count;
+          if (unmarkedBytes >= RpcChannel.SAME_SITE_WINDOW_BYTES) {
+            startNextWindow();
+            unmarkedBytes = 0;
+          }
         }
       } finally {
         stream.finishSending();
@@ -36,11 +57,20 @@ record RelayStreams(RpcStream<GitSessionPart, GitSessionPart> stream, Duration i
   }
 
   void receiveAll(OutputStream client) throws IOException {
-    for (GitSessionPart part = stream.receive(MAX_SESSION_DURATION);
-        part != null;
-        part = stream.receive(MAX_SESSION_DURATION)) {
-      part.getContent().writeTo(client);
-      client.flush();
+    try {
+      for (GitSessionPart part = stream.receive(MAX_SESSION_DURATION);
+          part != null;
+          part = stream.receive(MAX_SESSION_DURATION)) {
+        if (part.getContent().isEmpty()) {
+          windowPermits.release();
+        } else {
+          part.getContent().writeTo(client);
+          client.flush();
+        }
+      }
+    } finally {
+      // A waiting sender then finds the stream ended.
+      windowPermits.release();
     }
   }
 
@@ -54,6 +84,9 @@ record RelayStreams(RpcStream<GitSessionPart, GitSessionPart> stream, Duration i
           GitSessionPart part = stream.receive(idleTimeout);
           if (part == null) {
             return -1;
+          }
+          if (part.getContent().isEmpty()) {
+            stream.send(GitSessionPart.getDefaultInstance(), idleTimeout);
           }
           chunk = part.getContent().newInput();
         }
@@ -78,6 +111,13 @@ record RelayStreams(RpcStream<GitSessionPart, GitSessionPart> stream, Duration i
           }
         };
     return new BufferedOutputStream(unbuffered, CHUNK_BYTES);
+  }
+
+  private void startNextWindow() {
+    if (!tryAcquireUninterruptibly(windowPermits, idleTimeout)) {
+      stream.close();
+    }
+    stream.send(GitSessionPart.getDefaultInstance(), idleTimeout);
   }
 
   private void send(byte[] bytes, int offset, int length) {
