@@ -2,7 +2,6 @@ package dev.legate.federation.link;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.NodeAddress;
@@ -29,7 +28,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +63,6 @@ public final class PeerLink {
   private volatile Deadline directReplyDeadline;
 
   private volatile boolean relayed;
-  private volatile int localNodeIndex;
   private volatile boolean closed;
 
   PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
@@ -123,11 +120,6 @@ public final class PeerLink {
         && (settlingDeadline.isExpired() || nodes.stream().allMatch(PeerNode::isReady));
   }
 
-  /** Sends the requests that wait to share a call. */
-  public void flushBatches() {
-    nodes.forEach(node -> node.batcher().flush());
-  }
-
   /** Adopts the start of a cut that began before this node did. */
   public synchronized void backdateDisconnection(Instant since) {
     if (firstContact.getCount() > 0) {
@@ -157,19 +149,6 @@ public final class PeerLink {
 
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
   Optional<PeerNode> selectNode(long projectId) {
-    return selectNode(
-        projectId,
-        node -> Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt());
-  }
-
-  /** Returns the same node for as many projects as it holds, and another one on each local node. */
-  Optional<PeerNode> selectBatchingNode(long projectId) {
-    int firstIndex = localNodeIndex;
-    return selectNode(
-        projectId, node -> -Math.floorMod(nodes.indexOf(node) - firstIndex, nodes.size()));
-  }
-
-  private Optional<PeerNode> selectNode(long projectId, ToIntFunction<PeerNode> preference) {
     String holder = holdersByProject.getIfPresent(projectId);
     return nodes.stream()
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
@@ -177,7 +156,8 @@ public final class PeerLink {
             Comparator.comparing(PeerNode::isReady)
                 .thenComparing(PeerNode::isDirect)
                 .thenComparing(node -> node.name().equals(holder))
-                .thenComparingInt(preference));
+                .thenComparingInt(node ->
+                    Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
   }
 
   void rememberHolder(long projectId, String nodeName) {
@@ -261,9 +241,6 @@ public final class PeerLink {
   }
 
   private synchronized void recordContact() {
-    localNodeIndex =
-        Iterables.indexOf(
-            site.cluster().listNodes(), node -> node.name().equals(site.cluster().nodeName()));
     lastContactTime = site.clock().instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.

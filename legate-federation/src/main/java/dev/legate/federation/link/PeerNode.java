@@ -43,8 +43,6 @@ final class PeerNode {
   private final RpcChannel controlChannel;
   private final RpcChannel liveChannel;
   private final List<RpcChannel> bulkChannels;
-  private final RequestBatcher batcher =
-      new RequestBatcher(request -> sendRequest(request, /* bulk= */ false));
   private final AtomicInteger nextBulkIndex = new AtomicInteger();
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
@@ -67,10 +65,6 @@ final class PeerNode {
 
   String name() {
     return identity.node();
-  }
-
-  RequestBatcher batcher() {
-    return batcher;
   }
 
   /** Returns the last heartbeat, unless it failed. */

@@ -7,7 +7,6 @@ import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
-import java.util.function.Function;
 
 /**
  * Sends one project's requests to one node of a peer, so that a record finds the files that were
@@ -39,40 +38,21 @@ public final class Route {
 
   /** Sends a request whose latency matters. */
   public <Q extends Message, R extends Message> R send(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, envelope -> node.sendRequest(envelope, isLarge(envelope)));
-  }
-
-  /** Sends an idempotent request that needs no earlier file, possibly in one call with others. */
-  public <Q extends Message, R extends Message> R sendBatched(SiteMethod<Q, R> method, Q request) {
-    return isLarge(request)
-        ? send(method, request)
-        : link.selectBatchingNode(projectId)
-            .map(target -> new Route(site, link, target, projectId))
-            .orElse(this)
-            .exchangeInBatch(method, request);
+    return exchange(method, request, request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES);
   }
 
   /** Sends a request over the next of the bulk connections. */
   public <Q extends Message, R extends Message> R sendBulk(SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, envelope -> node.sendRequest(envelope, /* bulk= */ true));
-  }
-
-  private static boolean isLarge(Message request) {
-    return request.getSerializedSize() > MAX_LIVE_REQUEST_BYTES;
-  }
-
-  private <Q extends Message, R extends Message> R exchangeInBatch(
-      SiteMethod<Q, R> method, Q request) {
-    return exchange(method, request, node.batcher()::sendRequest);
+    return exchange(method, request, true);
   }
 
   private <Q extends Message, R extends Message> R exchange(
-      SiteMethod<Q, R> method, Q request, Function<SiteRequest, SiteResponse> call) {
+      SiteMethod<Q, R> method, Q request, boolean bulk) {
 
     // Read first: once the request is sent, only its handler may throw a refusal.
     int peerIncarnation = site.getIncarnation(link.peer());
     SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
-    SiteResponse response = call.apply(envelope);
+    SiteResponse response = node.sendRequest(envelope, bulk);
     if (response.getIncarnation() < peerIncarnation) {
       throw new OutcomeUnknownException(
           "%s answered as its replaced incarnation %d"

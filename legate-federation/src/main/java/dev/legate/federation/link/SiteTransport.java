@@ -13,14 +13,9 @@ import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Messages;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.site.Topology;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Delivers a request to a node that holds its project. Sites place projects independently, so the
@@ -33,9 +28,6 @@ public final class SiteTransport {
               SiteRequest.getDefaultInstance(),
               SiteResponse.getDefaultInstance())
           .allowOtherSites();
-
-  /** Bounds the time for which one stuck project delays the answers for the others in a batch. */
-  private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
 
   /** The other sites that may call a method. */
   public enum Callers {
@@ -92,29 +84,6 @@ public final class SiteTransport {
   }
 
   private SiteResponse receive(NodeIdentity caller, SiteRequest request) {
-    return request.getBatchCount() > 0
-        ? receiveBatch(caller, request.getBatchList())
-        : receiveRequest(caller, request);
-  }
-
-  private SiteResponse receiveBatch(NodeIdentity caller, List<SiteRequest> requests) {
-    SiteResponse unanswered = SiteResponse.getDefaultInstance();
-    List<CompletableFuture<SiteResponse>> responses =
-        requests.stream()
-            .map(request ->
-                site.tasks()
-                    .supplyAsync(() -> receiveRequest(caller, request))
-                    .exceptionally(_ -> unanswered))
-            .toList();
-    Tasks.await(
-        CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-            .completeOnTimeout(null, BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-    return SiteResponse.newBuilder()
-        .addAllBatch(responses.stream().map(response -> response.getNow(unanswered)).toList())
-        .build();
-  }
-
-  private SiteResponse receiveRequest(NodeIdentity caller, SiteRequest request) {
     if (!caller.site().equals(site.name())) {
       requireAuthorized(caller.site(), request);
       return dispatch(request.toBuilder().setSender(caller.site()).build());

@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 final class ProjectStream implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ProjectStream.class);
   private static final int MAX_DELIVERIES_IN_FLIGHT = 96;
-  private static final Duration LINGER_TIME = Duration.ofMillis(8);
+  private static final Duration LINGER_TIME = Duration.ofMillis(25);
 
   /** An older record is backlog, and needs the receiver's credit. */
   private static final long MAX_LIVE_AGE_MILLIS = 5_000;
@@ -92,7 +92,6 @@ final class ProjectStream implements AutoCloseable {
     urgentPosition.accumulateAndGet(position, Math::max);
     flowControl.setUrgent(flow, true);
     urgentEvents.release();
-    context.link().flushBatches();
   }
 
   /** Returns whether the log may have grown since {@link #deliverOutbox} last read it. */
@@ -241,7 +240,7 @@ final class ProjectStream implements AutoCloseable {
                 context.meters().countBytes(delivery.getSerializedSize());
                 result =
                     live
-                        ? sendLive(route, batch, delivery)
+                        ? route.send(StreamReceiver.DELIVER, delivery)
                         : route.sendBulk(
                             StreamReceiver.DELIVER, delivery.toBuilder().setBacklog(true).build());
               }
@@ -249,19 +248,6 @@ final class ProjectStream implements AutoCloseable {
             });
     var _ = completion.whenComplete((_, _) -> wake());
     return completion;
-  }
-
-  private DeliveryResult sendLive(Route route, Batch batch, Delivery delivery) {
-    boolean awaited =
-        batch.records().getFirst().position() <= urgentPosition.get()
-            || batch.records().stream()
-                .map(LoggedRecord::record)
-                .anyMatch(this::wasForwardedByPeer);
-    return awaited
-            || delivery.getRecordsList().stream()
-                .anyMatch(record -> record.getObjects().getFilesCount() > 0)
-        ? route.send(StreamReceiver.DELIVER, delivery)
-        : route.sendBatched(StreamReceiver.DELIVER, delivery);
   }
 
   private Delivery readDelivery(Batch batch) {
