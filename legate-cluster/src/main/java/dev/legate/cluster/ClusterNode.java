@@ -46,6 +46,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final NodeAdministration administration;
   private final List<PeriodicTask> tasks;
   private final Deadline startupDeadline = Deadline.after(STARTUP_TIMEOUT);
+  private volatile BooleanSupplier serverStarted = () -> true;
   private volatile boolean startedUp;
   private volatile boolean draining;
 
@@ -109,7 +111,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                 "shard-preassignment",
                 ShardPreassigner.INTERVAL,
                 new ShardPreassigner(this, projectDirectory)::assignNextIds),
-            new PeriodicTask("leader-duties", Duration.ofMillis(250), leaderDuties::advance),
+            new PeriodicTask("leader-duties", Duration.ofMillis(250), this::advanceLeadership),
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
             new PeriodicTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
@@ -146,6 +148,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             new Listeners(),
             meters);
     return new ClusterNode(context, localCatalog, SiteBootstrap.resume(context));
+  }
+
+  /** Keeps leadership from returning to this node before its other modules have started. */
+  public void deferLeadershipUntil(BooleanSupplier serverStarted) {
+    this.serverStarted = serverStarted;
   }
 
   /** Opens the ports and begins recovery, without waiting for other nodes. */
@@ -357,6 +364,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
       logger.error("The database is corrupt. Restart this node to refill it from the others");
       drain();
     }
+  }
+
+  private void advanceLeadership() {
+    if (context.consensus().isStarting() && serverStarted.getAsBoolean() && isReady()) {
+      context.consensus().finishStarting();
+    }
+    leaderDuties.advance();
   }
 
   private void refreshLeaders() {

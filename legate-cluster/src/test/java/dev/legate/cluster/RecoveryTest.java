@@ -251,6 +251,20 @@ class RecoveryTest {
   }
 
   @Test
+  void plannedStopHandsNoShardToNodeThatIsStillStarting() throws IOException {
+    String leader = site.awaitLeader(1);
+    List<String> followers = site.listOtherNodes(leader);
+    site.stop(followers.getFirst());
+    site.start(node -> node.deferLeadershipUntil(() -> false), followers.getFirst());
+    site.awaitReady(followers.getFirst());
+
+    site.getNode(leader).drain();
+    site.stop(leader);
+
+    assertThat(site.awaitLeader(1)).isEqualTo(followers.getLast());
+  }
+
+  @Test
   void lostDatabaseIsRebuilt() throws IOException {
     site.stop("c");
     Disk.deleteRecursively(site.getSettings("c").storeDirectory());

@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One site whose nodes run in this JVM, with real sockets, TLS and disks. */
@@ -128,6 +129,10 @@ final class TestSite implements AutoCloseable {
   }
 
   void start(String... nodes) throws IOException {
+    start(_ -> {}, nodes);
+  }
+
+  void start(Consumer<ClusterNode> configure, String... nodes) throws IOException {
     for (String node : nodes) {
       NodeStore store = openStore(node);
       MeterRegistry meters = new SimpleMeterRegistry();
@@ -138,6 +143,7 @@ final class TestSite implements AutoCloseable {
         store.close();
         throw e;
       }
+      configure.accept(cluster);
       cluster.start();
       running.put(node, new RunningNode(cluster, store, meters));
     }

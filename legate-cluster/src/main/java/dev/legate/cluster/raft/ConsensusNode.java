@@ -58,6 +58,7 @@ public final class ConsensusNode implements AutoCloseable {
   // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+  private volatile boolean starting = true;
   private Deadline nextTick = Deadline.after(Duration.ZERO);
   private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
@@ -79,6 +80,15 @@ public final class ConsensusNode implements AutoCloseable {
     generationTask.start();
     ticker.start();
     timeouts.start();
+  }
+
+  /** Tells the leaders that they may hand shards to this node. */
+  public void finishStarting() {
+    starting = false;
+  }
+
+  public boolean isStarting() {
+    return starting;
   }
 
   public String nodeName() {

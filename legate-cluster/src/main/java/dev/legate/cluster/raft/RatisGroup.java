@@ -175,6 +175,7 @@ final class RatisGroup implements ConsensusGroup {
         .addAllMembers(RatisTypes.toNodeNames(membership.getCurrentPeers()))
         .addAllOldMembers(RatisTypes.toNodeNames(membership.getPreviousPeers()))
         .setMembershipCommitted(membership.getLogEntryIndex() <= commitIndex)
+        .setStarting(consensus.isStarting())
         .setDraining(endpoint.isDraining());
   }
 

@@ -136,7 +136,8 @@ public final class LeaderDuties {
     Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
             .flatMap(node -> findSuccessorStatus(shardId, status, node))
-            .filter(member -> member.getAppliedIndex() >= transfer.commitIndex());
+            .filter(member ->
+                !member.getStarting() && member.getAppliedIndex() >= transfer.commitIndex());
     if (successor.isEmpty()) {
       return;
     }
@@ -153,11 +154,15 @@ public final class LeaderDuties {
       throws IOException {
     List<String> others = new ArrayList<>(candidates);
     Collections.shuffle(others);
+    Optional<MemberStatus> successor = Optional.empty();
     for (String node : others) {
-      if (findSuccessorStatus(shardId, status, node).isPresent()) {
-        group.transferLeadership(node);
-        return;
+      if (successor.map(MemberStatus::getStarting).orElse(true)) {
+        Optional<MemberStatus> candidate = findSuccessorStatus(shardId, status, node);
+        successor = candidate.isPresent() ? candidate : successor;
       }
+    }
+    if (successor.isPresent()) {
+      group.transferLeadership(successor.get().getNode());
     }
   }
 

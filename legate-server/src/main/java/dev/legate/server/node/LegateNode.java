@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,6 +163,8 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(
             new HttpServer(
                 config.http(), config::formatSshBaseUrl, routes, accessControl, cluster, meters));
+    AtomicBoolean listening = new AtomicBoolean();
+    cluster.deferLeadershipUntil(listening::get);
     cluster.start();
     federation.start();
     catalog.start();
@@ -171,6 +174,7 @@ public final class LegateNode implements AutoCloseable {
       ssh.get().start();
     }
     http.start();
+    listening.set(true);
     resources.push(() -> drain(cluster, http));
   }
 
