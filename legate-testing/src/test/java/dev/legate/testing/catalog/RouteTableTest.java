@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Ascii;
+import com.google.common.reflect.ClassPath;
+import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.AccessRule;
@@ -22,6 +24,8 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +65,15 @@ class RouteTableTest {
           /git-upload-pack$ | /info/lfs/(objects/batch|locks) | /preview$
           | \\{number}/(comments|comments/\\{id}/replies|reviews|reviews/\\{\\w+}(/events)?)$
           | \\{number}/(drafts?|threads|viewed)(/|$)
+          """,
+          Pattern.COMMENTS);
+
+  /** The paths of the only writes outside a project that need no administrator. */
+  private static final Pattern SELF_SERVICE_WRITES =
+      Pattern.compile(
+          """
+          /api/v3/(user|authorizations)(/.*)? | /api/legate/v1/(user/.*|repos|rescue-notices)
+          | /settings/.* | /-/rescue-notices/dismiss | /new | /logout | /login.*
           """,
           Pattern.COMMENTS);
 
@@ -151,6 +164,26 @@ class RouteTableTest {
   }
 
   @Test
+  void opensOnlyListedRpcMethodsToOtherSites() throws IOException, IllegalAccessException {
+    List<RpcMethod<?, ?>> methods = new ArrayList<>();
+    for (ClassPath.ClassInfo type : ClassPath.from(getClass().getClassLoader()).getAllClasses()) {
+      if (type.getName().matches("dev[.]legate[.](cluster|federation|server)[.].*")) {
+        for (Field field : type.load().getDeclaredFields()) {
+          if (field.getType() == RpcMethod.class && Modifier.isStatic(field.getModifiers())) {
+            field.setAccessible(true);
+            methods.add((RpcMethod<?, ?>) field.get(null));
+          }
+        }
+      }
+    }
+
+    assertThat(methods)
+        .filteredOn(RpcMethod::otherSitesAllowed)
+        .map(RpcMethod::name)
+        .containsExactlyInAnyOrder("Federation/Heartbeat", "Federation/Send");
+  }
+
+  @Test
   void requiresProjectPermissionExactlyWhereThePathNamesAProject() {
     assertThat(routes)
         .filteredOn(route -> namesProject(route) == (route.rule().permission() == Permission.NONE))
@@ -227,11 +260,14 @@ class RouteTableTest {
           });
       assertStatus(fixture, caller, RouteTableTest::isAdministration, 403);
       assertThat(listDisclosingRoutes(fixture, caller, isListing)).as(caller.name()).isEmpty();
+      assertThat(countSearchMatches(fixture, caller)).as(caller.name()).containsOnly(0);
     }
     assertThat(
             listDisclosingRoutes(
                 fixture, fixture.signIn("owner", fixture.owner).getFirst(), isListing))
         .contains("get / authenticated", "get /api/v3/search/issues authenticated");
+    assertThat(countSearchMatches(fixture, fixture.signIn("owner", fixture.owner).getFirst()))
+        .containsOnly(1);
     List<String> commands = Stream.concat(SSH_READS.stream(), SSH_WRITES.stream()).toList();
     assertSshRefused(fixture, registerKey(fixture, outsider), commands, "Repository not found");
   }
@@ -255,6 +291,15 @@ class RouteTableTest {
 
     for (RouteCaller caller : callers) {
       assertStatus(fixture, caller, exceedsReading.or(RouteTableTest::isAdministration), 403);
+      // The rules of these two routes ask only for reading.
+      String gitPath = "/" + fixture.project.fullName() + ".git/info/";
+      assertThat(caller.api().send("GET", gitPath + "refs?service=git-receive-pack", null).status())
+          .isEqualTo(403);
+      Map<String, Object> upload =
+          Map.of(
+              "operation", "upload", "objects", List.of(Map.of("oid", "0".repeat(64), "size", 1)));
+      assertThat(caller.api().send("POST", gitPath + "lfs/objects/batch", upload).status())
+          .isEqualTo(403);
       // These show that the refusals are not due to the session or its CSRF token.
       assertStatus(
           fixture,
@@ -265,6 +310,18 @@ class RouteTableTest {
           200);
     }
     assertSshRefused(fixture, registerKey(fixture, reader), SSH_WRITES, "needs write permission");
+  }
+
+  private static List<Integer> countSearchMatches(
+      PrivateProjectFixture fixture, RouteCaller caller) {
+    return Stream.of(
+            "project:" + fixture.project.fullName(),
+            "org:" + fixture.project.owner(),
+            "author:" + fixture.owner.login(),
+            "commenter:" + fixture.owner.login())
+        .map(query ->
+            caller.api().get("/api/v3/search/issues?q=" + query).path("total_count").asInt(-1))
+        .toList();
   }
 
   /** Returns the nodes whose request for {@code project} appears in the logs of two nodes. */
@@ -370,7 +427,9 @@ class RouteTableTest {
   private static boolean isAdministration(Route route) {
     return route.rule().equals(AccessRule.SITE_ADMIN)
         || route.path().matches("/metrics|/api/v3/admin/.*|.*\\{org}/hooks.*")
-        || (isWrite(route) && route.path().contains("{org") && !namesProject(route));
+        || (isWrite(route)
+            && !namesProject(route)
+            && !SELF_SERVICE_WRITES.matcher(route.path()).matches());
   }
 
   private static String describeRoute(Route route) {

@@ -1,8 +1,11 @@
 package dev.legate.testing.git;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -10,6 +13,8 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,6 +147,50 @@ class NodeLifecycleTest {
   }
 
   @Test
+  void stalledDownloadsExhaustNoMemoryAndLogNoError(@TempDir Path directory) throws IOException {
+    int fileMebibytes = 16;
+    int downloadCount = 2 * HEAP_MEBIBYTES / fileMebibytes;
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
+    git.commitFile("large.bin", createRandomBytes(fileMebibytes << 20), "Add a large file");
+    git.run("push", "origin", "main");
+    String path = project.apiPath("/contents/large.bin");
+    String request =
+        """
+        GET %s HTTP/1.0\r
+        Accept: application/vnd.github.raw\r
+        Authorization: token %s\r
+        \r
+        """
+            .formatted(path, user.token());
+    TestNode proxy = findProxyingNode(project);
+
+    try (Closer sockets = Closer.create()) {
+      for (int i = 0; i < downloadCount; i++) {
+        Socket socket = sockets.register(new Socket(proxy.url().getHost(), proxy.url().getPort()));
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+        assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+      }
+      assertThat(
+              StockGit.clone(directory.resolve("clone"), proxy.remoteUrl(user, project))
+                  .resolveRevision("HEAD"))
+          .isEqualTo(git.resolveRevision("HEAD"));
+    }
+
+    Path log = cluster.process(proxy).getLogFile();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            Files.readAllLines(log).stream().filter(line -> line.contains(path)).count()
+                == downloadCount);
+    for (TestNode node : cluster.nodes()) {
+      assertThat(cluster.process(node).getLogFile())
+          .content()
+          .doesNotContain("OutOfMemoryError", "logger=Javalin", "Stream closed before write");
+    }
+  }
+
+  @Test
   void rollingRestartFailsNoRequest(@TempDir Path directory) {
     AtomicBoolean restarting = new AtomicBoolean(true);
     List<CompletableFuture<Void>> developers = new ArrayList<>();
@@ -191,6 +240,15 @@ class NodeLifecycleTest {
     assertThat(cluster.process(cluster.primary().node(0)).getLogFile())
         .content()
         .doesNotContainPattern("(?m)^(INFO|WARNING|SEVERE): ");
+  }
+
+  private TestNode findProxyingNode(TestProject project) {
+    String path = "/" + project.fullName() + ".git/info/refs?service=git-upload-pack";
+    return cluster.nodes().stream()
+        .filter(node ->
+            node.api(user).send("GET", path, null).headers().firstValue(NODES_HEADER).isPresent())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void pushAndReadWhile(AtomicBoolean condition, StockGit git) {
