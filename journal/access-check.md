@@ -38,3 +38,24 @@ writes use the push command, and so its protection. Retargeting ends approvals a
   that revision and merge it.
 - A token with the `user` scope can create tokens and keys that outlive it, though with no more scopes.
 - A token of any scope reads the user directory and the members of its user's organizations.
+
+## Second check
+
+A model that wrote none of the code repeated the check for the changes after commit 7ca1426. It found no fault in
+the product, and four gaps in `RouteTableTest`:
+
+| Gap | The test now |
+|---|---|
+| A new write outside projects and organizations could be open to every user. | Expects 403 unless the path is listed as self-service. |
+| RPC methods were not covered. | Lists the two that other sites may call. |
+| The push advertisement and an LFS upload batch are behind rules that ask only for reading. | Tries both as a reader. |
+| Search ran only with a word. | Counts the matches of `project:`, `org:`, `author:` and `commenter:` as a non-member. |
+
+Four planted faults each failed the test: a public route, a write open to every user, a project write open to
+readers, and administrator recovery open to other sites.
+
+Read without a finding: rescue notices are filtered by present access, and dismissing them needs the `repo` scope.
+A repeated rename or deletion is found by a hash of the user, method, path and key, and authorized again. A credential
+expires and is revoked with its issuer. The node that serves a proxied request or a relayed SSH session authenticates
+it again, and the proxied origin is a request attribute, which no header can set. The audit log's filters only narrow
+a log that the route has authorized.

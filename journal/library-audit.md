@@ -70,4 +70,53 @@ a power failure on a file system where syncing a new file does not persist its n
   with `-Dorg.apache.ratis.thirdparty.io.netty.noUnsafe=true`.
 - `leaderStepDownWaitTime` is also the JVM pause after which a leader steps down. Legate's setting
   makes that three election timeouts instead of 10 s.
-- gRPC follows the JVM's proxy settings, while connections to the Raft port ignore them.
+
+## Second audit
+
+A third model, which wrote none of the code, read our use of gRPC against grpc-java 1.85.1, and the
+changes after commit 7ca1426 against Ratis 3.3.1, Jetty 12.1.15, RocksDB and Git.
+
+### Faults, all fixed
+
+| Assumption | Actual behavior | Evidence | Fix |
+|---|---|---|---|
+| The flow-control window of 16 MiB bounds a connection. | It bounds each stream, and the connection's window is refilled on receipt. | 68 stalled downloads of a 14 MB file through a proxying node exhausted its 1 GiB of direct memory. Uploads through it still failed after the clients had left. | 512 KiB for responses within a site. 140 such downloads caused no error. `RpcTest`, `NodeLifecycleTest` |
+| The same, for uploads. | A server has one window for all callers, and the link between sites needs a large one. | 100 concurrent proxied pushes of 25 MB took 461 MiB of direct memory at the holder. Exhaustion was not reproduced. | The HTTP proxy and the SSH relay acknowledge every 512 KiB: 133 MiB (one run each, over HTTP). No test asserts this bound. |
+| Nodes connect to each other directly. | gRPC asks the JVM's `ProxySelector`. | With a proxy set, a call failed in `HttpProxyHandler`. | No proxy detection. `RpcTest` |
+| A client that disconnects is no error. | Jetty reports an aborted response as asynchronous, and Javalin then fails to complete it. gRPC warns about the unsent data. | One or two stack traces for each abandoned download. | `DisconnectFilter`. `NodeLifecycleTest` |
+
+The number of proxied downloads still has no limit of its own. By calculation, about 1,900 stalled
+ones at one node would fill 1 GiB. The effect of the smaller window on throughput was not measured.
+
+### Fetches against `git upload-pack`
+
+A script, which is not in the repository, generated histories with octopus merges, several roots,
+force pushes, moved and restored trees, submodules, and tags of commits, trees, blobs and tags. Their
+commit times were increasing, equal, skewed, random or after 2038. Each got three clones with up to six
+fetches, between further pushes and repacks. The options were drawn from `--depth`, `--deepen`,
+`--unshallow`, `--shallow-since`, `--shallow-exclude`, `--tags`, three filters, two negotiation
+algorithms and both delta types. Each command ran on two copies of one client, against Legate and
+against Git 2.39.5, and was followed by `git fsck`.
+
+In 120 histories and 2,454 commands, none failed only against Legate, and `git fsck` always passed.
+The results differed as follows. Up to eight cases of a row were examined, and the rest only classified.
+
+| Commands | Difference |
+|---|---|
+| 14 | The command failed only against Git. |
+| 55 | The same commits, but other filtered objects: `tree:N`, or a blob at or above `blob:limit` that only Git's client had. |
+| 66 | `--shallow-since` or `--shallow-exclude`: Git also moves the boundary behind a shallow merge. `ShallowUpdate` explains why Legate does not. |
+| 88 | The same two options with commit times out of order. Both walks are then inexact, and JGit's 32-bit commit time overflows in 2038. |
+| 11 | `--deepen` with times out of order, where Git left some shallow commits as they were. |
+| 1 | An artifact of the comparison. |
+
+### Read without finding a fault
+
+| Area | Checked |
+|---|---|
+| gRPC retries and delivery | `disableRetry` bypasses `RetriableStream`, so there are no transparent retries. The transport calls `streamCreated` before a delayed stream starts, and a stream cancelled earlier never starts. |
+| gRPC limits and threads | Keepalive, message and trailer limits agree at both ends, and the limit on resets is off. Sends and closes of a shared stream hold one monitor; `request` is thread-safe. |
+| Relay | Only the target's handler, or a check before sending, produces a refusal. Any other failure of the second hop reaches the caller as possibly delivered. |
+| Asynchronous Raft path | A follower's reply follows the flush, and one append runs at a time. The log worker's completion waits at most 1 s for the log's lock. Nothing that Ratis calls under its monitor waits for a peer. A read uses only statuses taken after it began. |
+| RocksDB | Prefix mode is used only for ascending scans within one table, where `SeekToFirst` seeks to the lower bound. |
+| `ProxyHttpStream` | Jetty calls `demand` only after a null read. `consumeAvailable` does not block, and `Expect` is not forwarded. |

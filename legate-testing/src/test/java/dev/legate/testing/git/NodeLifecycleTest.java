@@ -149,7 +149,7 @@ class NodeLifecycleTest {
   @Test
   void stalledDownloadsExhaustNoMemoryAndLogNoError(@TempDir Path directory) throws IOException {
     int fileMebibytes = 16;
-    int downloadCount = 2 * HEAP_MEBIBYTES / fileMebibytes;
+    int downloadCount = 4 * HEAP_MEBIBYTES / fileMebibytes;
     TestProject project = cluster.createProject(user);
     StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
     git.commitFile("large.bin", createRandomBytes(fileMebibytes << 20), "Add a large file");
