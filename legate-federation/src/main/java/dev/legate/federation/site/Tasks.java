@@ -1,5 +1,6 @@
 package dev.legate.federation.site;
 
+import java.util.concurrent.Semaphore;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
@@ -74,6 +75,14 @@ public final class Tasks implements AutoCloseable {
       return future.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      throw propagateInterrupt(e);
+    }
+  }
+
+  public static void acquirePermit(Semaphore semaphore) {
+    try {
+      semaphore.acquire();
     } catch (InterruptedException e) {
       throw propagateInterrupt(e);
     }

@@ -72,14 +72,15 @@ final class ProjectStream implements AutoCloseable {
   private final Semaphore events = new Semaphore(0);
   private final Semaphore urgentEvents = new Semaphore(0);
   private final AtomicLong urgentPosition = new AtomicLong();
+  private final SnapshotSender snapshots;
   private volatile @Nullable Repair repair;
-  private @Nullable SnapshotTransfer snapshot;
 
   ProjectStream(StreamContext context, StreamKey key) {
     this.context = context;
     this.site = context.site();
     this.flowControl = context.link().flowControl();
     this.key = key;
+    this.snapshots = new SnapshotSender(context, key);
   }
 
   /** Reports that the log has grown. */
@@ -100,17 +101,19 @@ final class ProjectStream implements AutoCloseable {
   }
 
   boolean hasPartialSnapshot() {
-    return snapshot != null;
+    return snapshots.hasOpenSnapshot();
   }
 
   /** Returns when the peer has every record or {@code active} is false. A failure is thrown. */
   void deliverOutbox(BooleanSupplier active) {
     Route route = context.transport().openRoute(key.peer(), key.projectId());
     VersionVector acknowledged = context.acknowledgements().getAcknowledged(key);
-    if (needsSnapshot(acknowledged)) {
-      acknowledged = sendSnapshot(route);
+    if (snapshots.needsSnapshot(acknowledged)) {
+      acknowledged =
+          snapshots.sendSnapshot(
+              route, byteCount -> acquireChunkPermit(byteCount, key.projectId() == CATALOG_ID));
     }
-    discardSnapshot();
+    snapshots.discardSnapshot();
     VersionVector sent = acknowledged;
     Queue<CompletableFuture<Void>> deliveries = new ArrayDeque<>();
     CompletableFuture<Void> filesSent = CompletableFuture.completedFuture(null);
@@ -144,7 +147,7 @@ final class ProjectStream implements AutoCloseable {
       } else if (deliveries.isEmpty()) {
         return;
       } else {
-        awaitEvent();
+        Tasks.acquirePermit(events);
       }
     }
   }
@@ -152,20 +155,12 @@ final class ProjectStream implements AutoCloseable {
   /** Makes the next attempt build its snapshot or closure again. */
   void discardPreparedPacks() {
     repair = null;
-    discardSnapshot();
+    snapshots.discardSnapshot();
   }
 
   @Override
   public void close() {
     discardPreparedPacks();
-  }
-
-  private void discardSnapshot() {
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-      context.snapshotSlots().release();
-    }
   }
 
   /** Skips the records that the peer has sent here meanwhile, which count as acknowledged. */
@@ -313,48 +308,6 @@ final class ProjectStream implements AutoCloseable {
     return Optional.ofNullable(repair).filter(last -> last.position() == logged.position());
   }
 
-  private boolean needsSnapshot(VersionVector peerApplied) {
-    return site.readStale(
-        key.projectId(),
-        view ->
-            view.log().state().containsOutboxes(key.peer())
-                && view.log().needsSnapshot(peerApplied));
-  }
-
-  /** Returns what the peer has applied afterwards. */
-  private VersionVector sendSnapshot(Route route) {
-    if (snapshot == null) {
-      snapshot = openSnapshot();
-    }
-    // Installation hides the project at the peer, so a lost acknowledgement must not repeat it.
-    Delivery probe = Delivery.newBuilder().setSenderApplied(snapshot.getApplied()).build();
-    DeliveryResult result = route.send(StreamReceiver.DELIVER, probe);
-    VersionVector applied = result.getApplied();
-    if (needsSnapshot(applied)) {
-      if (result.hasRefusal() || !VersionVectors.covers(snapshot.getApplied(), applied)) {
-        discardSnapshot();
-        throw new RefusedException(
-            Code.STREAM_GAP, key.peer() + " has records that the snapshot lacks");
-      }
-      snapshot.send(
-          route, byteCount -> acquireChunkPermit(byteCount, key.projectId() == CATALOG_ID));
-      applied = snapshot.getApplied();
-      logger.info("Sent a snapshot of project {} to site {}", key.projectId(), key.peer());
-    }
-    context.acknowledgements().add(key, applied);
-    return applied;
-  }
-
-  private SnapshotTransfer openSnapshot() {
-    acquire(context.snapshotSlots());
-    try {
-      return new SnapshotTransfer(site, key.projectId());
-    } catch (RuntimeException e) {
-      context.snapshotSlots().release();
-      throw e;
-    }
-  }
-
   private long getAgeMillis(LoggedRecord logged) {
     return site.clock().millis() - logged.record().getTimeMillis();
   }
@@ -366,15 +319,5 @@ final class ProjectStream implements AutoCloseable {
     }
   }
 
-  private void awaitEvent() {
-    acquire(events);
-  }
-
-  private static void acquire(Semaphore semaphore) {
-    try {
-      semaphore.acquire();
-    } catch (InterruptedException e) {
-      throw Tasks.propagateInterrupt(e);
-    }
-  }
+  
 }
