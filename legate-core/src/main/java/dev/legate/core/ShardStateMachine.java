@@ -129,10 +129,7 @@ public final class ShardStateMachine {
     requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
     ProjectRecord record = receiver.record();
     Command.Builder response =
-        Command.newBuilder()
-            .setProjectId(command.getProjectId())
-            .setFormatVersion(command.getFormatVersion())
-            .setTimeMillis(Math.max(command.getTimeMillis(), record.getTimeMillis()));
+        newResponse(command, Math.max(command.getTimeMillis(), record.getTimeMillis()));
     if (receiver.isFromRetiredSite()) {
       return runHandler(
           tables,
@@ -155,15 +152,19 @@ public final class ShardStateMachine {
             .flatMap(record -> record.getChangesList().stream())
             .toList();
     Command response =
-        Command.newBuilder()
-            .setProjectId(command.getProjectId())
-            .setFormatVersion(command.getFormatVersion())
-            .setTimeMillis(command.getTimeMillis())
-            .build();
+        newResponse(command, command.getTimeMillis()).build();
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
     records.addAll(
         runHandler(tables, response, context -> Leases.answerRecalls(context, changes)).records());
     return accept(records, outcome.storesObjects());
+  }
+
+  /** Returns the command under which this site writes its response to a peer's records. */
+  private static Command.Builder newResponse(Command received, long timeMillis) {
+    return Command.newBuilder()
+        .setProjectId(received.getProjectId())
+        .setFormatVersion(received.getFormatVersion())
+        .setTimeMillis(timeMillis);
   }
 
   private Outcome runHandler(

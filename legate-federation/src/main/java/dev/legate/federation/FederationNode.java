@@ -27,7 +27,7 @@ import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
-import dev.legate.federation.write.Attempts;
+import dev.legate.federation.write.AttemptTracker;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
@@ -45,7 +45,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
-  private final Attempts attempts;
+  private final AttemptTracker attempts;
   private final SiteCalls calls;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
@@ -67,7 +67,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     streams = new StreamScheduler(site, links, transport, meters);
     new StreamReceiver(site, watcher, new BacklogGate(credits)).registerMethods(transport);
 
-    attempts = new Attempts(site);
+    attempts = new AttemptTracker(site);
     calls =
         new SiteCalls(
             site,

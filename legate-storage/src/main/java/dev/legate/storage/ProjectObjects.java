@@ -128,7 +128,7 @@ public final class ProjectObjects {
 
   /** Returns the payload with the local prune epoch, or empty if a required object is missing. */
   public Optional<ObjectPayload> revalidate(ObjectPayload payload) throws IOException {
-    long pruneEpoch = newPayload().getPruneEpoch();
+    long pruneEpoch = readPruneEpoch();
     return findMissing(payload.getRequiredIdsList()).isEmpty()
         ? Optional.of(payload.toBuilder().setPruneEpoch(pruneEpoch).build())
         : Optional.empty();
@@ -199,6 +199,10 @@ public final class ProjectObjects {
   /** Call before looking objects up, so that a prune in between refuses the command. */
   private ObjectPayload.Builder newPayload() {
     return ObjectPayload.newBuilder()
-        .setPruneEpoch(new LogView(new Tables(shard.reader(), projectId)).state().getPruneEpoch());
+        .setPruneEpoch(readPruneEpoch());
+  }
+
+  private long readPruneEpoch() {
+    return new LogView(new Tables(shard.reader(), projectId)).state().getPruneEpoch();
   }
 }

@@ -88,8 +88,7 @@ public final class ShardStore {
    * @param commands those whose outcome stores objects, in log order. The files that they name must
    *     be present.
    */
-  public void commit(WriteBuffer buffer, List<Command> commands, long term, long index) {
-    var position = new LogPosition(term, index);
+  public void commit(WriteBuffer buffer, List<Command> commands, LogPosition position) {
     writeLock.lock();
     try {
       var objectBuffer = new WriteBuffer(objectReader);
@@ -138,8 +137,7 @@ public final class ShardStore {
   @CanIgnoreReturnValue
   public LogPosition importSnapshot(InputStream input) throws IOException {
     try (var _ = suspendFileDeletion()) {
-      ShardKeyspaces target = keyspaces.getOtherSlot();
-      target.clear(database);
+      ShardKeyspaces target = clearInactiveSlot();
       switchTo(target, SnapshotCodec.read(input, this, target));
       return flush();
     }
@@ -152,9 +150,7 @@ public final class ShardStore {
 
   /** Deletes the shard's state and files, which leaves it empty. */
   public void destroy() throws IOException {
-    ShardKeyspaces target = keyspaces.getOtherSlot();
-    target.clear(database);
-    switchTo(target, LogPosition.NONE);
+    switchTo(clearInactiveSlot(), LogPosition.NONE);
     flush();
     Disk.deleteRecursively(directory);
   }
@@ -226,6 +222,12 @@ public final class ShardStore {
   /** Returns the lock that a deletion needs. A snapshot transfer can hold it for hours. */
   Lock getFileDeletionLock() {
     return fileDeletionLock.writeLock();
+  }
+
+  private ShardKeyspaces clearInactiveSlot() {
+    ShardKeyspaces inactive = keyspaces.getOtherSlot();
+    inactive.clear(database);
+    return inactive;
   }
 
   private void switchTo(ShardKeyspaces target, LogPosition position) {

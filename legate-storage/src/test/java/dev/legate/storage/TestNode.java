@@ -94,8 +94,7 @@ final class TestNode implements AutoCloseable {
     shard.commit(
         buffer,
         outcome.storesObjects() ? List.of(command) : List.of(),
-        1,
-        shard.getAppliedPosition().index() + 1);
+        new LogPosition(1, shard.getAppliedPosition().index() + 1));
     RefusedException.requireAccepted(outcome.result());
   }
 

@@ -99,7 +99,7 @@ public final class ShardApplier implements LogApplier {
         files.ensurePresent(command.getProjectId(), file);
       }
     }
-    store.commit(buffer, storingCommands, position.term(), position.index());
+    store.commit(buffer, storingCommands, position);
     appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, content.size()));
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {

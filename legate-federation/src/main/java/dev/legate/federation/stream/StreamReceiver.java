@@ -84,7 +84,7 @@ public final class StreamReceiver {
       List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
       return records.isEmpty()
           ? readResult(projectId).build()
-          : apply(sender, projectId, records, delivery.getBacklog());
+          : applyRecords(sender, projectId, records, delivery.getBacklog());
     } catch (RefusedException e) {
       return readResult(projectId).setRefusal(e.getRefusal()).build();
     }
@@ -142,11 +142,11 @@ public final class StreamReceiver {
     }
   }
 
-  private DeliveryResult apply(
+  private DeliveryResult applyRecords(
       String sender, long projectId, List<IncomingRecord> records, boolean backlog) {
     Plan plan = createPlan(site.cluster().readStale(projectId), records);
     while (true) {
-      VersionVector applied = submit(sender, projectId, plan, backlog);
+      VersionVector applied = commitPlan(sender, projectId, plan, backlog);
       DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(applied);
       if (plan.missing().isEmpty()) {
         return result.build();
@@ -183,7 +183,7 @@ public final class StreamReceiver {
     }
   }
 
-  private VersionVector submit(String sender, long projectId, Plan plan, boolean backlog) {
+  private VersionVector commitPlan(String sender, long projectId, Plan plan, boolean backlog) {
     if (plan.records().isEmpty()) {
       return plan.received();
     }
@@ -203,11 +203,10 @@ public final class StreamReceiver {
       applied = incoming.addTo(applied);
     }
     Supplier<List<CommandResult>> commit = () -> site.cluster().submitAll(commands);
-    (backlog
-            ? backlogGate.runCommit(
+    List<CommandResult> results = backlog ? backlogGate.runCommit(
                 site.cluster().locate(projectId).shardId(), getWaitTimeout(), commit)
-            : commit.get())
-        .forEach(RefusedException::requireAccepted);
+            : commit.get();
+ results.forEach(RefusedException::requireAccepted);
     return applied;
   }
 

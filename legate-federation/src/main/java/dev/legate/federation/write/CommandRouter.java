@@ -43,7 +43,7 @@ public final class CommandRouter {
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
-  private final Attempts attempts;
+  private final AttemptTracker attempts;
   private final Timer forwardTimer;
 
   public CommandRouter(
@@ -53,7 +53,7 @@ public final class CommandRouter {
       SiteCalls calls,
       LeaseSteps leaseSteps,
       ProjectInitializer initializer,
-      Attempts attempts,
+      AttemptTracker attempts,
       MeterRegistry meters) {
     this.site = site;
     this.links = links;

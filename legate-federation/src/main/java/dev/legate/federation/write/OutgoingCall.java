@@ -46,7 +46,7 @@ final class OutgoingCall {
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final Attempts attempts;
+  private final AttemptTracker attempts;
   private final String callee;
   private final long projectId;
   private BooleanSupplier connected = () -> false;
@@ -55,7 +55,7 @@ final class OutgoingCall {
   private long mostSentFileBytes;
   private boolean possiblyExecuted;
 
-  /** Set while {@link Attempts} holds this call as unanswered. */
+  /** Set while {@link AttemptTracker} holds this call as unanswered. */
   private @Nullable Attempt attempt;
 
   OutgoingCall(
@@ -64,7 +64,7 @@ final class OutgoingCall {
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
       ProjectWatcher watcher,
-      Attempts attempts,
+      AttemptTracker attempts,
       String callee,
       long projectId) {
     this.site = site;

@@ -46,7 +46,7 @@ public final class SiteCalls {
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final Attempts attempts;
+  private final AttemptTracker attempts;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
@@ -55,7 +55,7 @@ public final class SiteCalls {
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
       ProjectWatcher watcher,
-      Attempts attempts) {
+      AttemptTracker attempts) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;

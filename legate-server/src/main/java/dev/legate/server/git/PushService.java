@@ -92,7 +92,7 @@ public final class PushService {
     PushReport report = new PushReport(request, origin.mayBeRepeat());
     IncomingPush push = new IncomingPush(access, origin, request, report);
     try (var _ = admission.admit(access.principal().login())) {
-      readOptimistically(
+      runOptimistically(
           access.projectId(),
           !request.mayUploadReview() && !origin.mayBeRepeat(),
           input,
@@ -110,23 +110,23 @@ public final class PushService {
   }
 
   /**
-   * Runs {@code attempt} without a round trip to the shard's leader if it can be repeated. The
+   * Runs {@code action} without a round trip to the shard's leader if it can be repeated. The
    * state machine checks the refs anyway, so a lagging node can at worst find an object missing.
    */
-  private void readOptimistically(
-      long projectId, boolean allowsStaleRead, InputStream pack, Attempt attempt)
+  private void runOptimistically(
+      long projectId, boolean allowsStaleRead, InputStream pack, ProjectAction action)
       throws IOException {
     if (allowsStaleRead && pack instanceof ByteArrayInputStream) {
       pack.mark(0);
       try (ProjectHandle project = cluster.readStale(projectId)) {
-        attempt.run(project);
+        action.run(project);
         return;
       } catch (RefusedException e) {
         pack.reset();
       }
     }
     try (ProjectHandle project = cluster.read(projectId)) {
-      attempt.run(project);
+      action.run(project);
     }
   }
 
@@ -177,7 +177,7 @@ public final class PushService {
   }
 
   /** Throws {@link RefusedException} only before it has submitted anything. */
-  private interface Attempt {
+  private interface ProjectAction {
     void run(ProjectHandle project) throws IOException;
   }
 }

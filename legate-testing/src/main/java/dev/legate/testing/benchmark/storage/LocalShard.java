@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.storage;
 
+import dev.legate.storage.LogPosition;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import dev.legate.cli.local.Polling;
@@ -123,7 +124,6 @@ final class LocalShard implements Closeable {
     store.commit(
         buffer,
         outcome.storesObjects() ? List.of(command) : List.of(),
-        1,
-        store.getAppliedPosition().index() + 1);
+        new LogPosition(1, store.getAppliedPosition().index() + 1));
   }
 }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * Keeps a repeated request from being refused while an earlier attempt may still take effect at
  * another site. The caller stores each attempt before it sends it, and deletes it once answered.
  */
-public final class Attempts {
+public final class AttemptTracker {
   /** At the caller, followed by the request ID and the attempt ID. */
   private static final String UNANSWERED_PREFIX = "federation/attempts/unanswered/";
 
@@ -33,7 +33,7 @@ public final class Attempts {
 
   private final LocalSite site;
 
-  public Attempts(LocalSite site) {
+  public AttemptTracker(LocalSite site) {
     this.site = site;
   }
 
