@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import dev.legate.testing.benchmark.push.PushKindsBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       LatencyBenchmark.class,
+      PushKindsBenchmark.class,
       PageBenchmark.class,
       FeatureBenchmark.class,
       ThroughputBenchmark.class,
