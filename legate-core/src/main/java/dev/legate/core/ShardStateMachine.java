@@ -151,8 +151,7 @@ public final class ShardStateMachine {
             .flatMap(logged -> EarlyRecords.flatten(logged.record()))
             .flatMap(record -> record.getChangesList().stream())
             .toList();
-    Command response =
-        newResponse(command, command.getTimeMillis()).build();
+    Command response = newResponse(command, command.getTimeMillis()).build();
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
     records.addAll(
         runHandler(tables, response, context -> Leases.answerRecalls(context, changes)).records());

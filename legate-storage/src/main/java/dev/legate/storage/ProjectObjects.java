@@ -198,8 +198,7 @@ public final class ProjectObjects {
 
   /** Call before looking objects up, so that a prune in between refuses the command. */
   private ObjectPayload.Builder newPayload() {
-    return ObjectPayload.newBuilder()
-        .setPruneEpoch(readPruneEpoch());
+    return ObjectPayload.newBuilder().setPruneEpoch(readPruneEpoch());
   }
 
   private long readPruneEpoch() {

@@ -3,13 +3,13 @@ package dev.legate.cluster.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.UncheckedTimeoutException;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.BatchResult;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.cluster.raft.GroupClient;
+import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -18,7 +18,6 @@ import dev.legate.core.proto.Refusal;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -183,7 +182,8 @@ final class CommandBatcher {
   private void distributeResults(List<Submission> batch, int commandCount, ProposalReply reply) {
     List<CommandResult> results =
         switch (reply.getOutcome()) {
-          case COMMITTED -> parseResults(reply);
+          case COMMITTED ->
+              Messages.parse(BatchResult.parser(), reply.getResult()).getResultsList();
           case NOT_ACCEPTED ->
               context.refuseAll(commandCount, context.createOutageRefusal(shardId));
           case UNKNOWN, UNRECOGNIZED ->
@@ -199,14 +199,6 @@ final class CommandBatcher {
       int end = start + submission.commands().size();
       submission.results().complete(results.subList(start, end));
       start = end;
-    }
-  }
-
-  private static List<CommandResult> parseResults(ProposalReply reply) {
-    try {
-      return BatchResult.parseFrom(reply.getResult()).getResultsList();
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

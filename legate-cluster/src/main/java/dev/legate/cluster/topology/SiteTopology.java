@@ -1,7 +1,6 @@
 package dev.legate.cluster.topology;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.SiteCluster;
@@ -9,11 +8,11 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.PeerDirectory;
+import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +36,7 @@ public final class SiteTopology implements PeerDirectory {
 
   /** Returns the stored topology, which has no shards until the site's first leader writes it. */
   public static Topology read(ProjectView catalog) {
-    try {
-      return Topology.parseFrom(catalog.local().find(KEY).orElse(ByteString.EMPTY));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Corrupt value: key=" + KEY, e);
-    }
+    return Messages.readLocal(catalog, KEY, Topology.parser());
   }
 
   /** Returns a command that is refused with {@code CONFLICT} unless {@code expected} is current. */

@@ -1,7 +1,7 @@
 package dev.legate.core.policy;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -14,7 +14,6 @@ import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.ReviewRate;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.RefNames;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +59,7 @@ public final class ActivityAnalysis {
 
   /** Returns the result of the last saved analysis. */
   public static ProjectActivity readActivity(ProjectView view) {
-    try {
-      return ProjectActivity.parseFrom(view.local().find(KEY).orElse(ByteString.EMPTY));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Corrupt activity: projectId=" + view.projectId(), e);
-    }
+    return Messages.readLocal(view, KEY, ProjectActivity.parser());
   }
 
   /** Returns whether {@code record} can change a plan. */

@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Iterables;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.PeerState;
@@ -16,7 +17,6 @@ import dev.legate.federation.proto.NodeReport;
 import dev.legate.federation.proto.OutboxTotals;
 import dev.legate.federation.proto.ReportRequest;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
 import io.micrometer.core.instrument.Gauge;

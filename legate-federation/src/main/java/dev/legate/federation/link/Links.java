@@ -2,6 +2,7 @@ package dev.legate.federation.link;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
@@ -13,7 +14,6 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;

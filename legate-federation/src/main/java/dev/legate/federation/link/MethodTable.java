@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
-import dev.legate.federation.site.Messages;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -1,12 +1,12 @@
 package dev.legate.federation.link;
 
 import com.google.protobuf.Message;
+import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 
 /**
  * Sends one project's requests to one node of a peer, so that a record finds the files that were

@@ -1,6 +1,7 @@
 package dev.legate.federation.stream;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.Messages;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.StreamHead;
@@ -8,7 +9,6 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.DeliveredRecord;
-import dev.legate.federation.site.Messages;
 
 /** A delivered record, decoded. */
 record IncomingRecord(ProjectRecord record, ByteString encoded, ObjectPayload objects) {

@@ -318,6 +318,4 @@ final class ProjectStream implements AutoCloseable {
       urgentEvents.drainPermits();
     }
   }
-
-  
 }

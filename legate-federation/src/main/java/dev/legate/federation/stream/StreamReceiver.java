@@ -203,10 +203,12 @@ public final class StreamReceiver {
       applied = incoming.addTo(applied);
     }
     Supplier<List<CommandResult>> commit = () -> site.cluster().submitAll(commands);
-    List<CommandResult> results = backlog ? backlogGate.runCommit(
+    List<CommandResult> results =
+        backlog
+            ? backlogGate.runCommit(
                 site.cluster().locate(projectId).shardId(), getWaitTimeout(), commit)
             : commit.get();
- results.forEach(RefusedException::requireAccepted);
+    results.forEach(RefusedException::requireAccepted);
     return applied;
   }
 

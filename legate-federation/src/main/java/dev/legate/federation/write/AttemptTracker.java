@@ -1,6 +1,7 @@
 package dev.legate.federation.write;
 
 import com.google.protobuf.Int64Value;
+import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -10,7 +11,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.RepeatableIds;
 import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

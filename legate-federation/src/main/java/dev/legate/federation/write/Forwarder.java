@@ -1,5 +1,6 @@
 package dev.legate.federation.write;
 
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
@@ -15,7 +16,6 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.proto.ForwardResult;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import dev.legate.federation.stream.Payloads;
 import java.util.List;
 import java.util.stream.Stream;

@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -14,7 +15,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.MembershipCursor;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Messages;
 import dev.legate.federation.site.Topology;
 import java.time.Duration;
 import java.util.ArrayList;

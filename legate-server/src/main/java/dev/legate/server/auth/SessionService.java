@@ -1,10 +1,10 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.federation.site.Messages;
 import dev.legate.server.auth.proto.StoredSession;
 import java.time.Clock;
 import java.time.Duration;

@@ -110,8 +110,8 @@ public final class PushService {
   }
 
   /**
-   * Runs {@code action} without a round trip to the shard's leader if it can be repeated. The
-   * state machine checks the refs anyway, so a lagging node can at worst find an object missing.
+   * Runs {@code action} without a round trip to the shard's leader if it can be repeated. The state
+   * machine checks the refs anyway, so a lagging node can at worst find an object missing.
    */
   private void runOptimistically(
       long projectId, boolean allowsStaleRead, InputStream pack, ProjectAction action)

@@ -2,8 +2,7 @@ package dev.legate.server.review;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -18,7 +17,6 @@ import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.ProjectAccess;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,12 +43,7 @@ public final class DraftService {
 
   /** Returns the user's draft, which is empty if they have none. */
   public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
-    try {
-      return ReviewDraft.parseFrom(
-          project.local().find(formatKey(number, userId)).orElse(ByteString.EMPTY));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Messages.readLocal(project, formatKey(number, userId), ReviewDraft.parser());
   }
 
   /** Adds {@code comment} to the user's draft, and returns it with its draft ID. */

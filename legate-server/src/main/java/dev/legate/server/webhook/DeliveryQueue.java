@@ -4,11 +4,11 @@ import static dev.legate.server.webhook.LocalEntries.deleteKey;
 import static dev.legate.server.webhook.LocalEntries.putValue;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
-import dev.legate.federation.site.Messages;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;

@@ -1,13 +1,13 @@
 package dev.legate.server.webhook;
 
 import dev.legate.core.LocalView;
+import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
-import dev.legate.federation.site.Messages;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Webhook;
 import java.util.HexFormat;

@@ -1,6 +1,5 @@
 package dev.legate.testing.benchmark;
 
-import dev.legate.testing.benchmark.push.PushKindsBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
@@ -12,6 +11,7 @@ import dev.legate.testing.benchmark.push.LargePushBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.MonorepoBenchmark;
 import dev.legate.testing.benchmark.push.PeakBenchmark;
+import dev.legate.testing.benchmark.push.PushKindsBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
 import dev.legate.testing.benchmark.push.WarmUpBenchmark;
 import dev.legate.testing.benchmark.storage.FetchBenchmark;

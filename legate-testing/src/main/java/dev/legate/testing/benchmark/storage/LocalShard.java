@@ -1,6 +1,5 @@
 package dev.legate.testing.benchmark.storage;
 
-import dev.legate.storage.LogPosition;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import dev.legate.cli.local.Polling;
@@ -13,6 +12,7 @@ import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.Quarantine;
 import dev.legate.storage.ShardStore;

@@ -1,10 +1,9 @@
-package dev.legate.federation.site;
+package dev.legate.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.legate.core.ProjectView;
 import java.io.UncheckedIOException;
 
 /** Decodes messages that are nested as bytes. */
