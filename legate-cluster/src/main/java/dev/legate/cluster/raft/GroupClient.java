@@ -14,6 +14,7 @@ import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,7 @@ public final class GroupClient {
   private final SharedCall<Optional<MemberStatus>> confirmation;
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile Optional<String> confirmedLeader = Optional.empty();
+  private volatile Optional<List<String>> confirmedMembers = Optional.empty();
   private volatile Optional<String> fastestPeer = Optional.empty();
 
   /** Set while polls find no leader. Once it expires, callers wait for only one more poll. */
@@ -244,13 +246,17 @@ public final class GroupClient {
 
   @CanIgnoreReturnValue
   private Optional<MemberStatus> pollForLeader() {
+    // The expected members of the metadata shard include every node in the settings.
+    List<String> nodes =
+        confirmedMembers.orElseGet(() -> consensus.peers().listExpectedMembers(groupId));
     return recordLeader(
-        new StatusPoll(consensus, groupId)
+        new StatusPoll(consensus, groupId, nodes)
             .pollUntil(this::evaluateStatuses, Deadline.after(Duration.ofSeconds(1))));
   }
 
   private Optional<MemberStatus> recordLeader(Optional<MemberStatus> leader) {
     confirmedLeader = leader.map(MemberStatus::getNode);
+    confirmedMembers = leader.map(MemberStatus::getMembersList);
     outageDeadline =
         leader.isPresent()
             ? Optional.empty()

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.legate.cluster.concurrent.Deadline;
@@ -31,9 +32,13 @@ final class StatusPoll {
 
   /** Polls the expected members and all members that their answers name. */
   StatusPoll(ConsensusNode consensus, int groupId) {
+    this(consensus, groupId, consensus.peers().listExpectedMembers(groupId));
+  }
+
+  StatusPoll(ConsensusNode consensus, int groupId, List<String> initialNodes) {
     this.consensus = consensus;
     this.groupId = groupId;
-    this.nodes = new HashSet<>(consensus.peers().listExpectedMembers(groupId));
+    this.nodes = new HashSet<>(initialNodes);
   }
 
   /** Returns the first result of {@code decide}, or empty after the deadline or an interrupt. */
