@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Comparators;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
@@ -44,10 +45,14 @@ public final class PeerLink {
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_CACHED_ROUTE_COUNT = 50_000;
 
+  /** Every node calls every node of the peer, so a large peer's nodes are called less often. */
+  private static final int NODES_PER_HEARTBEAT_INTERVAL = 6;
+
   private final LocalSite site;
   private final String peer;
   private final Map<String, String> addresses;
   private final List<PeerNode> nodes;
+  private final Duration heartbeatInterval;
   private final FlowControl flowControl;
   private final Cache<Long, String> holdersByProject =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ROUTE_COUNT).build();
@@ -69,6 +74,7 @@ public final class PeerLink {
     this.site = site;
     this.peer = peer;
     this.addresses = addresses;
+    this.heartbeatInterval = computeHeartbeatInterval(site.config(), addresses.size());
     this.nodes =
         addresses.entrySet().stream()
             .map(address ->
@@ -80,7 +86,7 @@ public final class PeerLink {
     this.flowControl = new FlowControl(site.config());
     this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
     this.settlingDeadline = firstContactDeadline;
-    this.directReplyDeadline = createDirectReplyDeadline(site.config());
+    this.directReplyDeadline = createDirectReplyDeadline();
     this.lastContactTime = site.clock().instant();
     this.state = new PeerState(peer, false, lastContactTime, Duration.ZERO);
   }
@@ -185,7 +191,7 @@ public final class PeerLink {
     repeatHeartbeat(() -> {
       boolean answered = node.tryHeartbeat(createHeartbeat());
       if (answered) {
-        directReplyDeadline = createDirectReplyDeadline(site.config());
+        directReplyDeadline = createDirectReplyDeadline();
       }
       return answered;
     });
@@ -213,7 +219,7 @@ public final class PeerLink {
 
   private void repeatHeartbeat(BooleanSupplier tryHeartbeat) {
     while (!closed && site.tasks().isRunning()) {
-      Deadline nextHeartbeat = Deadline.after(site.config().heartbeatInterval());
+      Deadline nextHeartbeat = Deadline.after(heartbeatInterval);
       if (tryHeartbeat.getAsBoolean()) {
         recordContact();
       }
@@ -236,8 +242,15 @@ public final class PeerLink {
         .build();
   }
 
-  private static Deadline createDirectReplyDeadline(FederationConfig config) {
-    return Deadline.after(config.heartbeatInterval().plus(config.linkTimeout()).dividedBy(2));
+  private static Duration computeHeartbeatInterval(FederationConfig config, int peerNodeCount) {
+    Duration scaled =
+        config.heartbeatInterval().multipliedBy(peerNodeCount / NODES_PER_HEARTBEAT_INTERVAL);
+    Duration limit = config.linkTimeout().multipliedBy(2).dividedBy(3);
+    return Comparators.max(config.heartbeatInterval(), Comparators.min(scaled, limit));
+  }
+
+  private Deadline createDirectReplyDeadline() {
+    return Deadline.after(heartbeatInterval.plus(site.config().linkTimeout()).dividedBy(2));
   }
 
   private synchronized void recordContact() {
