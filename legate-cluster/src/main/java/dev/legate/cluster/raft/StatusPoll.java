@@ -1,6 +1,5 @@
 package dev.legate.cluster.raft;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.legate.cluster.concurrent.Deadline;
@@ -8,6 +7,7 @@ import dev.legate.cluster.proto.MemberStatus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

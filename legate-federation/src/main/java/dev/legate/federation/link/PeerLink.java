@@ -1,8 +1,8 @@
 package dev.legate.federation.link;
 
-import com.google.common.collect.Comparators;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.NodeAddress;

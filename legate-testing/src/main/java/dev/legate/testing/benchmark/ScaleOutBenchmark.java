@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
 public final class ScaleOutBenchmark implements Callable<Integer> {
   private static final int USER_COUNT = 100;
   private static final int MONOREPO_FILE_COUNT = 1000;
-  private static final int CREATOR_COUNT = 256;
+  private static final int CREATOR_COUNT = 512;
   private static final int PROJECTS_PER_REPORT = 20_000;
 
   /** How clients reach a site. */
@@ -98,7 +98,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
             ClusterClient.TIMEOUT, () -> cluster.primary().anonymousApi().isAvailable("/readyz")),
         "The load balancer at %s has no ready node",
         cluster.primary().url());
-    List<TestUser> users = Parallel.map(USER_COUNT, _ -> cluster.createUser("developer"));
+    List<TestUser> users = Parallel.map(USER_COUNT, _ -> cluster.createUserAtPrimary("developer"));
     Map<Routing, Dataset> datasets = createDatasets(cluster, users);
     datasets.forEach((routing, dataset) -> warmUp(cluster, routing, dataset));
     measureRounds(cluster, datasets);

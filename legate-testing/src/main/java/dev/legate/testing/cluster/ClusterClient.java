@@ -56,15 +56,20 @@ public sealed class ClusterClient permits TestCluster {
 
   /** Creates a user with a unique login, and waits until every ready node accepts its token. */
   public TestUser createUser(String loginPrefix) {
+    TestUser user = createUserAtPrimary(loginPrefix);
+    awaitOnReadyNodes(user, "/api/v3/user", _ -> true);
+    return user;
+  }
+
+  /** Like {@link #createUser}, but does not wait for other nodes. */
+  public TestUser createUserAtPrimary(String loginPrefix) {
     String login = createUniqueName(loginPrefix);
     RestClient api = primary().api(admin);
     api.post("/api/v3/admin/users", Map.of("login", login, "email", login + "@example.com"));
     JsonNode authorization =
         api.post(
             "/api/v3/admin/users/" + login + "/authorizations", Map.of("scopes", TOKEN_SCOPES));
-    TestUser user = new TestUser(login, authorization.path("token").asText());
-    awaitOnReadyNodes(user, "/api/v3/user", _ -> true);
-    return user;
+    return new TestUser(login, authorization.path("token").asText());
   }
 
   /**
