@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ResponseCache {
   private static final Duration TIME_TO_LIVE = Duration.ofSeconds(30);
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int BLOCK_BYTES = 64 << 10;
 
   @FunctionalInterface
   interface Producer {
@@ -59,7 +60,7 @@ final class ResponseCache {
     Optional<ByteString> response = shared.exceptionally(_ -> Optional.empty()).join();
     if (response.isPresent()) {
       hits.increment();
-      response.get().writeTo(output);
+      copyInBlocks(response.get(), output);
     } else {
       producer.writeTo(output);
     }
@@ -76,6 +77,16 @@ final class ResponseCache {
       // Has no effect after publish. After a failure it releases the waiters and drops the entry.
       future.cancel(false);
       response.stopBuffering();
+    }
+  }
+
+  /** {@link ByteString#writeTo} would hold a copy of a third of the response for each client. */
+  private static void copyInBlocks(ByteString response, OutputStream output) throws IOException {
+    byte[] block = new byte[Math.min(response.size(), BLOCK_BYTES)];
+    for (int offset = 0; offset < response.size(); offset += block.length) {
+      int length = Math.min(block.length, response.size() - offset);
+      response.substring(offset, offset + length).copyTo(block, 0);
+      output.write(block, 0, length);
     }
   }
 
@@ -126,7 +137,7 @@ final class ResponseCache {
       if (buffering) {
         buffering = false;
         try {
-          buffer.writeTo(client);
+          copyInBlocks(buffer.toByteString(), client);
         } finally {
           bufferBudget.addAndGet(buffer.size());
           buffer.reset();

@@ -13,18 +13,18 @@ import org.junit.jupiter.api.Test;
 class ResponseCacheTest {
   private static final HashCode KEY = HashCode.fromInt(1);
 
-  private final ResponseCache cache = new ResponseCache(4000, new SimpleMeterRegistry());
+  private final ResponseCache cache = new ResponseCache(400_000, new SimpleMeterRegistry());
   private int computationCount;
 
   @Test
   void computesARepeatedResponseOnce() throws IOException {
-    assertThat(fetch(1000)).hasSize(1000).isEqualTo(fetch(1000));
+    assertThat(fetch(100_000)).hasSize(100_000).isEqualTo(fetch(100_000));
     assertThat(computationCount).isEqualTo(1);
   }
 
   @Test
   void streamsAResponseThatIsTooLargeToKeep() throws IOException {
-    assertThat(fetch(3000)).hasSize(3000).isEqualTo(fetch(3000));
+    assertThat(fetch(300_000)).hasSize(300_000).isEqualTo(fetch(300_000));
     assertThat(computationCount).isEqualTo(2);
   }
 
@@ -51,9 +51,10 @@ class ResponseCacheTest {
         output -> {
           computationCount++;
           for (int i = 0; i < byteCount; i++) {
-            output.write(i);
+            output.write(i % 251);
           }
         });
+    assertThat(response.toByteArray()).endsWith((byte) ((byteCount - 1) % 251));
     return response.toByteArray();
   }
 }
