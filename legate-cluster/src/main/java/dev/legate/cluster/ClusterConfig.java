@@ -7,7 +7,8 @@ import java.time.Duration;
 /**
  * Tunables of replication inside a site.
  *
- * @param electionTimeout silence after which a follower may stand for election; a node raises it up to tenfold while its site is starved
+ * @param electionTimeout silence after which a follower may stand for election; a node raises it up
+ *     to tenfold while its site is starved
  * @param requestTimeout how long a read or a write waits for a shard's majority
  * @param maxCatalogStaleness age of the local catalog beyond which a node refuses to use it, and so
  *     the longest time for which a credential revoked at this site can still work

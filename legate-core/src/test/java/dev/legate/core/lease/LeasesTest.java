@@ -2,7 +2,7 @@ package dev.legate.core.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
@@ -10,10 +10,9 @@ import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class LeasesTest {
+class LeasesTest extends TwoSiteFixture {
   private static final Forwarding FROM_BANGALORE =
       Forwarding.newBuilder()
           .setSite("bangalore")
@@ -23,14 +22,6 @@ class LeasesTest {
                   .setIdleMillis(10_000)
                   .setMinimumTenureMillis(100))
           .build();
-
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
 
   @Test
   void leavesScopeWithoutWriterWhileGrantIsInFlight() {

@@ -2,24 +2,15 @@ package dev.legate.core.number;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ReviewNumbersTest {
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
-
+class ReviewNumbersTest extends TwoSiteFixture {
   @Test
   void continuesInOverflowBlockAndReturnsToShortNumbers() {
     List<Integer> numbers = IntStream.range(0, 22).mapToObj(_ -> bangalore.openReview()).toList();

@@ -3,22 +3,14 @@ package dev.legate.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class CreationScopesTest {
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
-
+class CreationScopesTest extends TwoSiteFixture {
   @Test
   void newNamesMoveAfterThreeCreationsAndExistingBranchesStay() {
     createBranches(frankfurt, "old");

@@ -3,25 +3,18 @@ package dev.legate.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ReviewRate;
 import java.time.Duration;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class NumberReservationsTest {
+class NumberReservationsTest extends TwoSiteFixture {
   private static final int REVIEWS_PER_HOUR = 150;
 
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
   private NumberReservations policy = new NumberReservations(0);
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
 
   @Test
   void fixedBlockRunsOutInAnEightHourCut() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.PruneObjects;
@@ -11,18 +12,9 @@ import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class PushHandlerTest {
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
-
+class PushHandlerTest extends TwoSiteFixture {
   @Test
   void refusesWholePushWhenOneRefIsStale() {
     Command.Builder stale = frankfurt.buildPush("a", 2);

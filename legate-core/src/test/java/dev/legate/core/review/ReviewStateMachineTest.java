@@ -15,6 +15,7 @@ import static dev.legate.core.review.ReviewCommands.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -34,19 +35,10 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ReviewStateMachineTest {
+class ReviewStateMachineTest extends TwoSiteFixture {
   private static final String BRANCH = "bangalore/login";
-
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
 
   @Test
   void pushAddsRevisionWithItsRefs() {

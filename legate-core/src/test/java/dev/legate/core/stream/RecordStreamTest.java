@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
@@ -12,18 +13,9 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class RecordStreamTest {
-  private final TestSite frankfurt = new TestSite("frankfurt");
-  private final TestSite bangalore = new TestSite("bangalore");
-
-  @BeforeEach
-  void createProject() {
-    TestSite.createProject(frankfurt, bangalore);
-  }
-
+class RecordStreamTest extends TwoSiteFixture {
   @Test
   void appliesRecordsOnceAndInOrder() {
     bangalore.accept(bangalore.buildPush("bangalore/a", 2));
