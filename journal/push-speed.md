@@ -57,10 +57,6 @@ profiles from different machines, so they show where time went and prove no gain
 
 ## Open
 
-- That run, with a shorter warm-up and a 2 GiB push on the same disk, completed only 1,826 flooding pushes
-  in 25 s. The cause is not established.
-- A limit of 128 requests for each user and node does not stop one user from saturating two cores.
-  Processors need fair scheduling by user.
-- The clone storm needs a client that does not buffer packs before it can show the server's share.
+- The flood and the clone storm are continued in [isolation](isolation.md).
 - Deliveries of different projects could share one call, and shards one log: batches stay near one
   command until the site is saturated.
