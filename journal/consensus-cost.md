@@ -63,7 +63,15 @@ One client's write is 11 to 16% faster, and a read 8 to 29%. We expected twice t
 gain in CPU time, although wake-ups fell from 28 to 23. A quarter of the remaining wake-ups are inside `fdatasync`,
 which waits three times on these VMs.
 
-A second such run tried three more changes, and none was kept:
+Whole pushes confirm it. `benchmark throughput --cores 3 --projects 50 --rates 80,80`, with the C1 compiler only, alternated
+the builds before and after these five changes on two VMs. CPU time for each push fell in five of six pairs, by 8% on average:
+
+| | First VM, ms | Second VM, ms |
+|---|---|---|
+| Before | 30.0, 28.7, 26.4 | 27.5, 25.4, 27.9 |
+| After | 26.9, 24.4, 25.1 | 24.7, 26.4, 24.8 |
+
+A second sliced run tried three more changes, and none was kept:
 
 | Change | Write, 1 client: p50 | Write, 8 clients: CPU | Wake-ups, 8 clients |
 |---|---|---|---|
@@ -78,12 +86,13 @@ socket writes on the Raft port are under 3% of a push's CPU time.
 
 ## One log for all shards
 
-It was not built, because consensus no longer decides either the latency or the throughput of a push.
+It was not built. Consensus is about half of the time that Legate adds to a push, but only a quarter of its CPU time.
 
 **Latency.** We logged each commit and read of 3,000 stock pushes in `benchmark latency --cores 3`. The client alone took
 13.0 ms (p99 14.6), and with Legate 15.0 ms (p99 20.2). Of that, the commit was 0.85 to 0.93 ms (p99 1.7 to 3.6, by thousands of
 pushes) and the read 0.16 ms (p99 0.6). A shared log still needs a round trip and a sync, so it could save about half a millisecond,
-and the p99 is 2 ms above 1.25 times the client's.
+and the p99 is 2 ms above 1.25 times the client's. On a slower VM the client took 32.2 ms (p99 43.6), the push 40.3 ms (p99 56.0)
+and the commit 3.0 ms (p99 7.0 to 8.1). There a commit twice as fast would just have closed the gap of 1.5 ms.
 
 | Three alternating runs of 400 pushes | Added at the median, ms | p99 over the client's |
 |---|---|---|

@@ -37,7 +37,8 @@ cell is the slowest push on the surviving nodes in each round, in ms. No push fa
 The snapshot delays pushes no more than a plain restart does, so we did not pace it.
 
 On two cores a node was given a shard 13 s before it listened for HTTP, because only its Raft member was checked. A node now
-reports that it is starting until it has been ready once.
+reports that it is starting until it has been ready once. After that change, three kills gave 730, 514 and 366 ms, and three pauses
+342, 437 and 352 ms; the killed nodes were ready after 32, 27 and 21 s.
 
 A restart on this machine misses the goal of 10 s, for lack of CPU time. A profile of its first 12 s showed 23 s of it: 8 s of
 compilation, 6 s in the main thread and 3 s applying entries. An archive of the node's classes (`-Xshare:dump`, 116 MB) gave
