@@ -39,6 +39,8 @@ writes use the push command, and so its protection. Retargeting ends approvals a
 - A token with the `user` scope can create tokens and keys that outlive it, though with no more scopes.
 - A token of any scope reads the user directory and the members of its user's organizations.
 
+The first two were [removed later](approvals-and-credentials.md).
+
 ## Second check
 
 A model that wrote none of the code repeated the check for the changes after commit 7ca1426. It found no fault in

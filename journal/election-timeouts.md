@@ -16,11 +16,9 @@ of a killed leader. The timer therefore stays short, and we withhold the pre-vot
 adapted timeout and its port does not refuse connections. Only a candidate's and a leader's timers grow. Ratis's
 own pause monitor, which deposed a leader after any pause of 600 ms, is off.
 
-With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed. In its three minutes the logs
-showed 23 new leaders: 14 in the first 40 s, which is one for each shard, and 9 within 20 s about a minute later.
-
-With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed in both of two runs. In the second, the
-logs showed one election in the three and a half minutes after the leaders had been balanced.
+With six nodes and the clients on two cores of a VM, `PolicyScenarioTest` passed in both of two runs. In the first one's three minutes
+the logs showed 23 new leaders: 14 in the first 40 s, which is one for each shard, and 9 within 20 s about a minute later. In the second,
+they showed one election in the three and a half minutes after the leaders had been balanced.
 
 ## Failover and rejoining
 

@@ -71,6 +71,8 @@ a power failure on a file system where syncing a new file does not persist its n
 - `leaderStepDownWaitTime` is also the JVM pause after which a leader steps down. Legate's setting
   makes that three election timeouts instead of 10 s.
 
+`RatisPatches` has since removed both: a closing log waits for its worker, and the pause monitor is off.
+
 ## Second audit
 
 A third model, which wrote none of the code, read our use of gRPC against grpc-java 1.85.1, and the

@@ -19,8 +19,8 @@ deliveries the cursor stops, and events wait in the log for free.
 
 A new hook first started at the first record whose time was not before its creation, because an organization's hook
 cannot store a position in thousands of projects, future ones included. A creating node with a fast clock could then
-skip a push. Project hooks now store their position at creation. Organization hooks still go by time, so they can
-miss writes in the first moments, for as long as the clocks differ.
+skip a push. Project hooks now store their position at creation. Organization hooks
+[followed later](approvals-and-credentials.md#where-a-hook-starts).
 
 Order is strict, so a payload that makes the receiver answer 500 would block its queue. It gets six attempts, while
 signs of an outage are retried for three days.
