@@ -167,7 +167,7 @@ public final class GitHubJson {
             .put("created_at", formatTime(project.getCreatedAtMillis()))
             .put("updated_at", formatTime(project.getUpdatedAtMillis()))
             // The catalog is off the push path, so it does not know the time of the last push.
-            .putNull("pushed_at");
+            .put("pushed_at", formatTime(project.getUpdatedAtMillis()));
     json.set("owner", renderUser(owner));
     project.getTopicsList().forEach(json.putArray("topics")::add);
     REPOSITORY_COLLECTIONS.forEach(name -> json.put(name + "_url", url + "/" + name));
