@@ -54,6 +54,17 @@ class BacklogCreditTest {
   }
 
   @Test
+  void slowWritesDuringACutDoNotRaiseTheBaseline() {
+    for (int i = 0; i < 40; i++) {
+      boolean connected = i < 20;
+      detector.closeInterval(false, connected);
+      addSamples(WRITES_PER_INTERVAL, connected ? 5_000 : 200_000);
+    }
+    runIntervals(20, 50_000);
+    assertThat(credit.bytesPerSecond()).isEqualTo(BacklogCredit.MINIMUM_RATE);
+  }
+
+  @Test
   void halvesTheRateInUseAfterOneLongStall() {
     runIntervals(20, 6_000);
     runIntervals(1, 900_000);
