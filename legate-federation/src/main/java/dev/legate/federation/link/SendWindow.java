@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Limits the rate of requests and the bytes in flight. Urgent flows share half of the rate. In each
- * half, the flow that has sent the least goes first, so a large project cannot delay small ones.
+ * half, the flow that will have sent the least goes first, so a large project cannot delay small ones.
  */
 public final class SendWindow {
   /** A sequence of requests, such as one project's backlog. One thread sends at a time. */
@@ -33,10 +33,10 @@ public final class SendWindow {
     void close();
   }
 
-  private record Waiter(Flow flow, boolean urgent, long sentBytes, long ticket, Condition turn) {}
+  private record Waiter(Flow flow, boolean urgent, long totalBytes, long ticket, Condition turn) {}
 
   private static final Comparator<Waiter> LEAST_SENT_FIRST =
-      Comparator.comparingLong(Waiter::sentBytes).thenComparingLong(Waiter::ticket);
+      Comparator.comparingLong(Waiter::totalBytes).thenComparingLong(Waiter::ticket);
 
   /** Bounds what one half can catch up after the other had the window to itself. */
   private static final long MAX_LEAD_BYTES = 2 << 20;
@@ -78,7 +78,7 @@ public final class SendWindow {
       Waiter waiter = waitersByFlow.get(flow);
       if (waiter != null) {
         dequeue(flow);
-        enqueue(flow, waiter.turn());
+        enqueue(flow, waiter.totalBytes(), waiter.turn());
       }
     });
   }
@@ -88,7 +88,7 @@ public final class SendWindow {
     lock.lock();
     try {
       Condition turn = lock.newCondition();
-      enqueue(flow, turn);
+      enqueue(flow, flow.sentBytes.get() + byteCount, turn);
       while (true) {
         long delayNanos = nextSendNanos - System.nanoTime();
         // A request larger than the window goes alone.
@@ -125,8 +125,8 @@ public final class SendWindow {
     return () -> update(() -> inFlightBytes.addAndGet(-byteCount));
   }
 
-  private void enqueue(Flow flow, Condition turn) {
-    Waiter waiter = new Waiter(flow, flow.urgent, flow.sentBytes.get(), nextTicket++, turn);
+  private void enqueue(Flow flow, long totalBytes, Condition turn) {
+    Waiter waiter = new Waiter(flow, flow.urgent, totalBytes, nextTicket++, turn);
     waitersByFlow.put(flow, waiter);
     (waiter.urgent() ? urgentQueue : ordinaryQueue).add(waiter);
   }
