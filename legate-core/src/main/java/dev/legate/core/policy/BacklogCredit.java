@@ -4,8 +4,8 @@ package dev.legate.core.policy;
  * The rate at which a receiver lets one sending node deliver backlog. It grows while the receiver's
  * own writes stay fast, and shrinks when they slow down.
  *
- * @param growth the fraction by which the rate grows next. It restarts from zero at each congestion,
- * so that the rate stays just below the congested one for most of the time.
+ * @param growth the fraction by which the rate grows next. It restarts from zero at each
+ *     congestion, so that the rate stays just below the congested one for most of the time.
  */
 public record BacklogCredit(long bytesPerSecond, double growth) {
   /** What applying one record costs the receiver beyond its size. */
@@ -16,14 +16,14 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
 
   static final long INITIAL_RATE = 4 << 20;
 
-  private static final double MAX_GROWTH = 0.5; private static final double GROWTH_STEP = 0.004;
+  private static final double MAX_GROWTH = 0.5;
+  private static final double GROWTH_STEP = 0.004;
 
-public static final BacklogCredit INITIAL = new BacklogCredit(INITIAL_RATE, MAX_GROWTH);
+  public static final BacklogCredit INITIAL = new BacklogCredit(INITIAL_RATE, MAX_GROWTH);
 
   /** Bounds the queue that a sender can build up in a link that is slower than its credit. */
   private static final double MAX_UNUSED_FACTOR = 2;
 
-  
   private static final double DECREASE_FACTOR = 0.8;
   private static final int MAX_DECREASES_PER_INTERVAL = 3;
 
@@ -41,9 +41,10 @@ public static final BacklogCredit INITIAL = new BacklogCredit(INITIAL_RATE, MAX_
               MINIMUM_RATE, (long) (Math.min(bytesPerSecond, achievedBytesPerSecond) * factor));
       return new BacklogCredit(reducedRate, 0);
     }
-    
+
     long usableRate = Math.max(INITIAL_RATE, (long) (achievedBytesPerSecond * MAX_UNUSED_FACTOR));
     return new BacklogCredit(
-        Math.min(usableRate, (long) (bytesPerSecond * (1 + growth))), Math.min(MAX_GROWTH, growth + GROWTH_STEP));
+        Math.min(usableRate, (long) (bytesPerSecond * (1 + growth))),
+        Math.min(MAX_GROWTH, growth + GROWTH_STEP));
   }
 }

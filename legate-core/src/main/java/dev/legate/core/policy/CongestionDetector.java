@@ -10,10 +10,10 @@ import java.util.Arrays;
 public final class CongestionDetector {
   private static final int BASELINE_SAMPLE_COUNT = 1024;
 
-/** Keeps a short burst of slow writes from replacing the whole baseline. */
-private static final int BASELINE_SAMPLES_PER_INTERVAL = 16;
+  /** Keeps a short burst of slow writes from replacing the whole baseline. */
+  private static final int BASELINE_SAMPLES_PER_INTERVAL = 16;
 
-private static final int MIN_BASELINE_SAMPLE_COUNT = 100;
+  private static final int MIN_BASELINE_SAMPLE_COUNT = 100;
   private static final double BASELINE_PERCENTILE = 0.99;
   private static final double TOLERATED_FACTOR = 1.25;
 
@@ -30,7 +30,8 @@ private static final int MIN_BASELINE_SAMPLE_COUNT = 100;
   private static final double LIMIT_GROWTH_FACTOR = 1.003;
 
   private final long[] baselineMicros = new long[BASELINE_SAMPLE_COUNT];
-  private long baselineCount; private int intervalSampleCount;
+  private long baselineCount;
+  private int intervalSampleCount;
   private boolean receivingBacklog;
   private boolean connected;
   private double limitMicros;
@@ -41,7 +42,8 @@ private static final int MIN_BASELINE_SAMPLE_COUNT = 100;
       excessSlowCount =
           Math.max(
               0, excessSlowCount + (latencyMicros > limitMicros ? 1 : 0) - TOLERATED_SLOW_FRACTION);
-    } else if ((connected || baselineCount < MIN_BASELINE_SAMPLE_COUNT) && intervalSampleCount++ < BASELINE_SAMPLES_PER_INTERVAL) {
+    } else if ((connected || baselineCount < MIN_BASELINE_SAMPLE_COUNT)
+        && intervalSampleCount++ < BASELINE_SAMPLES_PER_INTERVAL) {
       // A site that is cut off does less work than it will have to do afterwards.
       baselineMicros[(int) (baselineCount++ % BASELINE_SAMPLE_COUNT)] = latencyMicros;
     }
@@ -54,7 +56,8 @@ private static final int MIN_BASELINE_SAMPLE_COUNT = 100;
       excessSlowCount = 0;
     }
     receivingBacklog = nowReceivingBacklog;
-    connected = nowConnected; intervalSampleCount = 0;
+    connected = nowConnected;
+    intervalSampleCount = 0;
     int level = (int) (excessSlowCount / SLOW_WRITES_PER_LEVEL);
     if (level > 0) {
       excessSlowCount = 0;

@@ -15,7 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Limits the rate of requests and the bytes in flight. Urgent flows share half of the rate. In each
- * half, the flow that will have sent the least goes first, so a large project cannot delay small ones.
+ * half, the flow that will have sent the least goes first, so a large project cannot delay small
+ * ones.
  */
 public final class SendWindow {
   /** A sequence of requests, such as one project's backlog. One thread sends at a time. */
