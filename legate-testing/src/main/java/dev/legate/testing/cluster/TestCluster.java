@@ -46,6 +46,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
           "-XX:TieredStopAtLevel=1",
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:+UseSerialGC",
+          "-XX:MaxTenuringThreshold=15",
           "-Xmn96m");
 
   private static @Nullable TestCluster sharedCluster;
