@@ -77,3 +77,60 @@ kernel's congestion control matters far more. The sender never took the lossy li
 | A project that a user waits on has strict priority. | An idle project with one record left over from the cut waited 50 s behind it. | Urgent projects share half of the rate. The worst of three runs fell to 2.3 s. |
 | Live writes suffer because they queue behind large commits. | With deliveries of 64 records and 512 KiB, the primary's p99 rose 1.9, 2.5 and 1.9 times. | 24 records and 256 KiB: 2.1, 1.8 and 1.9 times, which is within the noise. |
 | The drain's cost is in applying records. | Two thirds of the primary's Java CPU samples were delta searches in incompressible blobs, by the repacker. | The repacker skips those, and has a CPU budget. |
+
+## Finding the other half of the link
+
+The same command, with `--git-rate 0` except in the first row. The benchmark now warms the servers up,
+so the connected p99 is 20 to 50 ms and the ratios are stricter than above. Each pair ran on one
+machine, whose speed also changed between runs.
+
+| Change | Mbit/s before | After | Primary's p99 before, ms | After |
+|---|---|---|---|---|
+| Do not send the peer's records back | 89, 62 | 80, 116 | 106, 130 | 127, 108 |
+| Count slow writes against the earlier p99, instead of the p90 of half a second | 143, 138, 119, 141 | 149, 136, 112, 164 | 84, 90, 97, 72 | 92, 91, 146, 90 |
+| Commit one delivery at a time | 133, 179, 133 | 182, 180, 164 | 85, 48, 93 | 48, 77, 93 |
+| Grow slowly after congestion | 169 | 155 | 84 | 66 |
+| The same, on an unlimited link | 137 | 221 | 93 | 74 |
+| Keep bursts out of the baseline (three nodes on three cores, 60 Mbit/s, two machines) | 57 | 57 | 370 | 236 |
+| `-Xms1g -XX:G1HeapRegionSize=4m`, as an experiment | 158, 161 | 164, 176 | 69, 69 | 43, 59 |
+
+**The link was full, but a fifth of it was an echo.** The replica sent 1,483 MB for a backlog of 1,216.
+We suspected retries, and the debug log had none. The excess equalled the primary's own backlog: a
+running stream compared the log with what it had sent, and so returned every record that arrived from
+the peer meanwhile. It now sends 1% more than the backlog.
+
+**The slow pushes came in bursts** of 20 to 70, often after a collection. The deliveries that had piled
+up entered the log together, which no limit on the average rate prevents. `BacklogGate` does.
+
+The new detector gained nothing on this load. It stays because it reacts in proportion to a stall, where
+the old one took a stall of seconds for one slow interval. The credits of a site's nodes were also
+averaged, so two idle nodes hid a congested one; the mean is now harmonic. Two changes were not
+measured alone: reading each payload less often, and sending the smallest request first. The second
+answers a lag of 2 s, in three runs, in a project that probably had one record left over from the cut.
+
+Both goals are still missed on three cores a site. While draining, the primary uses 1.6 of them, and the
+profile is flat: repacking 11%, flushes and compactions 12%, applying 11%, the JIT compiler 10%, gRPC 9%
+and the collector 8%, whose pauses alone fill 3.5% of the time. Most bytes arrive as inline objects, which
+are written to the Raft log, twice to the database and then to a pack. Sending a backlog as packs would
+avoid that, and was not tried.
+
+In one run of about thirty, the urgent push and the merge took 10.9 s instead of 1 s. The cause was not
+found; the time matches a wait for the primary's whole backlog.
+
+## A slow disk
+
+Both sites on one disk of 60 MiB/s, with `--updates 4000 --megabytes 480 --megabits 0 --duration 20s`.
+Credits alone cannot help: one flush of a memtable occupies such a disk for half a second, at any
+delivery rate. `DiskPacer` times a small sync while background writes run, and limits RocksDB's and the
+repacker's rate by it. A database that then falls behind lowers the credit.
+
+| | Primary's p99 while draining, ms | Mbit/s |
+|---|---|---|
+| No pacing | 997, 1,253 | 18, 41 |
+| Pacing | 228, 533 | 44, 54 |
+| Pacing, and no second sync of a received file's directories (not kept) | 245, 1,530 | 50, 47 |
+| An ordinary disk at 200 Mbit/s, no pacing | 71, 84 | 161, 169 |
+| The same with pacing | 66, 84 | 169, 166 |
+
+It helped in three runs of four. The pacer learns the disk's rate only by exceeding it, and it gives way
+when RocksDB is about to stall.

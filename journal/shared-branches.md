@@ -52,3 +52,16 @@ move. With three nodes squeezed onto the same three cores their p99 rose from 58
 The first cap counted a step until it was acknowledged. Steps behind one project's backlog would then
 have blocked every other project for the whole drain, so a step now counts only for twice the link
 timeout, by which time a cut has been noticed.
+
+## Other branches, measured again
+
+The benchmark now warms up with handoffs, and alternates eight phases of 10 s with and without them. Two
+runs of the same command:
+
+| Other branches, p50 / p99 ms | Without handoffs | With them |
+|---|---|---|
+| Light client | 5.0 / 20, 5.0 / 15 | 4.7 / 26, 5.1 / 24 |
+| Stock Git, on the clients' two cores | 58 / 169, 58 / 135 | 67 / 237, 69 / 251 |
+
+So on three cores the p99 rises by more than 10%. The forced phase also has three times the requests.
+Pushes to the moving branches had a p99 of 248 and 255 ms.

@@ -75,3 +75,26 @@ random number gives an unused one, and a counter written into the archive would 
 operator therefore states the number of earlier restores. That is an option of `site recover`, not of
 `backup restore`, because every node must restore the same bytes, and because a primary may learn only
 afterwards that its last replica is gone.
+
+## Sharing a call between projects
+
+With three nodes a site at 250 pushes a second, gRPC and the stream code were a tenth of the sender's
+CPU samples and a fifth of the receiver's. Commit 74e79ec let the live deliveries to one node share a
+call, and 60448a3 removed that again.
+
+`scripts/benchmark replication --nodes 1 --cores 3 --fetches-per-push 1 --projects 100 --duration 20s
+--cost-rate 350`, alternately, twice on each of two 8-core AMD EPYC virtual machines:
+
+| | A call for each delivery | At most 100 calls a second |
+|---|---|---|
+| Sender's CPU for each push, connected minus cut, ms | 0.82, 1.18, 1.24, 0.50 | 1.13, 1.36, 0.98, 0.81 |
+| Receiver's CPU for each push, ms | 2.68, 3.25, 3.17, 2.56 | 2.69, 2.65, 2.51, 2.58 |
+| Sender's push p99 at 350 a second, ms | 37, 61, 53, 33 | 47, 50, 50, 48 |
+| Lag p99 at 70 a second, ms | 117, 147, 130, 125 | 122, 119, 122, 148 |
+| Forwarded minus local push, p99, ms | 224, 232, 206, 225 | 223, 224, 209, 193 |
+| Merge from the replica minus at the primary, p99, ms | 204, 258, 220, 239 | 218, 269, 229, 233 |
+
+The sender gained nothing. The receiver may have gained a tenth, which is within the noise. Each delivery
+still had its own thread at both ends, and shared a Raft entry only by chance. A first version with a
+fixed interval of 15 ms raised the lag's p99 to between 130 and 161 ms. Acknowledgements and trimming
+already take one entry for many projects.

@@ -28,6 +28,14 @@ class SendWindowTest {
   }
 
   @Test
+  void smallestRequestGoesFirstAmongNewFlows() {
+    enqueueRequest("large", new Flow());
+    enqueueRequest("small", new Flow(), 1);
+    wholeWindow.close();
+    await().untilAsserted(() -> assertThat(admitted).containsExactly("small", "large"));
+  }
+
+  @Test
   void waitingFlowMovesAheadWhenItBecomesUrgent() {
     enqueueRequest("small", new Flow());
     enqueueRequest("large", large);
@@ -62,9 +70,13 @@ class SendWindowTest {
   }
 
   private void enqueueRequest(String name, Flow flow) {
+    enqueueRequest(name, flow, WINDOW_BYTES);
+  }
+
+  private void enqueueRequest(String name, Flow flow, long byteCount) {
     Thread sender =
         Thread.startVirtualThread(() -> {
-          try (Permit _ = window.acquire(flow, WINDOW_BYTES)) {
+          try (Permit _ = window.acquire(flow, byteCount)) {
             admitted.add(name);
           }
         });
