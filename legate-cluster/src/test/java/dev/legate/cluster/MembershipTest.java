@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private static final int PROJECT_COUNT = 6;
@@ -124,14 +126,19 @@ class MembershipTest {
     }
   }
 
-  @Test
-  void replacesOnlyNode() throws IOException {
-    try (TestSite site = TestSite.create(directory, "a")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a,other"})
+  void replacesNodeOfSmallSite(String founders) throws IOException {
+    try (TestSite site = TestSite.create(directory, founders.split(","))) {
       writeProjects(site, "a");
       NodeAddress address = site.configureSpareNode("b");
       site.start("b");
       site.getNode("a").administration().replaceNode("a", address);
-      TestSite.waitUntil(() -> site.getNode("b").listNodes().equals(List.of(address)));
+      Set<NodeAddress> expected =
+          site.listOtherNodes("a").stream()
+              .map(node -> site.getSettings(node).self())
+              .collect(Collectors.toSet());
+      TestSite.waitUntil(() -> Set.copyOf(site.getNode("b").listNodes()).equals(expected));
       site.stop("a");
 
       assertProjectsReadable(site, "b");

@@ -119,10 +119,13 @@ public final class LeaderDuties {
     if (joining.isEmpty() && !missing.isEmpty()) {
       return;
     }
-    members.stream()
-        .filter(node -> !desired.contains(node) && !node.equals(context.nodeName()))
-        .min(Comparator.comparing(node -> findSuccessorStatus(shardId, status, node).isPresent()))
-        .ifPresent(members::remove);
+    // Ratis refuses a change in which half of the members are new, so a small group grows first.
+    if (joining.isEmpty() || members.size() > 2) {
+      members.stream()
+          .filter(node -> !desired.contains(node) && !node.equals(context.nodeName()))
+          .min(Comparator.comparing(node -> findSuccessorStatus(shardId, status, node).isPresent()))
+          .ifPresent(members::remove);
+    }
     joining.ifPresent(members::add);
     group.changeMembers(members, MEMBERSHIP_CHANGE_TIMEOUT);
   }
