@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +75,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--rate",
-      description = "Measures latency at this many pushes a second, with five fetches each.")
+      description =
+          "Measures latency at this many pushes a second, with five fetches each. The primary gets the same load.")
   private int rate;
 
   @Option(names = "--rounds", description = "Repetitions of each measurement.")
@@ -99,12 +101,13 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
         "The load balancer at %s has no ready node",
         cluster.primary().url());
     List<TestUser> users = Parallel.map(USER_COUNT, _ -> cluster.createUserAtPrimary("developer"));
-    Map<Routing, Dataset> datasets = createDatasets(cluster, users);
+    Dataset primary = createDataset(cluster, users);
+    Map<Routing, Dataset> datasets = addRoutings(primary, cluster.sites().getLast());
     datasets.forEach((routing, dataset) -> warmUp(cluster, routing, dataset));
-    measureRounds(cluster, datasets);
+    measureRounds(cluster, datasets, primary);
     if (idleProjectCount > 0) {
       addIdleProjects(cluster, users);
-      measureRounds(cluster, datasets);
+      measureRounds(cluster, datasets, primary);
     }
     cluster.awaitConvergence();
     for (Dataset dataset : datasets.values()) {
@@ -116,9 +119,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the same projects for each routing, with separate branches. */
-  private Map<Routing, Dataset> createDatasets(ClusterClient cluster, List<TestUser> users) {
-    TestSite site = cluster.sites().getLast();
+  private Dataset createDataset(ClusterClient cluster, List<TestUser> users) {
     List<Remote> remotes =
         Parallel.map(
             projectCount,
@@ -127,6 +128,11 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     cluster.createProject(users.getFirst());
     Dataset primary = Dataset.create(remotes, cluster.primary().name(), MONOREPO_FILE_COUNT);
     cluster.awaitConvergence();
+    return primary;
+  }
+
+  /** Returns the same projects at {@code site} for each routing, with separate branches. */
+  private Map<Routing, Dataset> addRoutings(Dataset primary, TestSite site) {
     return Maps.toMap(
         routings,
         routing ->
@@ -149,7 +155,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureRounds(ClusterClient cluster, Map<Routing, Dataset> datasets) {
+  private void measureRounds(
+      ClusterClient cluster, Map<Routing, Dataset> datasets, Dataset primary) {
     if (rate > 0) {
       // The preceding load was far above this rate, and so is the repacking that it left.
       LegateServer.awaitMaintenance(cluster);
@@ -157,7 +164,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     for (int round = 0; round < roundCount; round++) {
       datasets.forEach((routing, dataset) -> {
         if (rate > 0) {
-          measureLatency(cluster, routing, dataset);
+          measureLatency(cluster, routing, dataset, primary);
         } else {
           measureThroughput(
               cluster, routing + " uniform", () -> drawUniformly(dataset).pushCommit(0));
@@ -167,18 +174,30 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureLatency(ClusterClient cluster, Routing routing, Dataset dataset) {
+  private void measureLatency(
+      ClusterClient cluster, Routing routing, Dataset dataset, Dataset primary) {
     reportRun(
         cluster,
         routing + " pushes",
         () -> {
-          CompletableFuture<Latencies> fetches =
-              OpenLoop.start(5.0 * rate, duration, () -> dataset.drawProject().fetchCommit());
-          Latencies pushes =
-              OpenLoop.run(rate, duration, () -> dataset.drawProject().pushCommit(0));
-          System.out.printf("%s fetches: %s%n", routing, fetches.join());
+          Map<String, CompletableFuture<Latencies>> loads = new TreeMap<>();
+          loads.put(routing + " fetches", startFetches(dataset));
+          if (cluster.sites().size() > 1) {
+            loads.put("Primary pushes", startPushes(primary));
+            loads.put("Primary fetches", startFetches(primary));
+          }
+          Latencies pushes = startPushes(dataset).join();
+          loads.forEach((name, load) -> System.out.printf("%s: %s%n", name, load.join()));
           return pushes;
         });
+  }
+
+  private CompletableFuture<Latencies> startPushes(Dataset dataset) {
+    return OpenLoop.start(rate, duration, () -> dataset.drawProject().pushCommit(0));
+  }
+
+  private CompletableFuture<Latencies> startFetches(Dataset dataset) {
+    return OpenLoop.start(5.0 * rate, duration, () -> dataset.drawProject().fetchCommit());
   }
 
   private void measureThroughput(
