@@ -108,6 +108,10 @@ averaged, so two idle nodes hid a congested one; the mean is now harmonic. Two c
 measured alone: reading each payload less often, and sending the smallest request first. The second
 answers a lag of 2 s, in three runs, in a project that probably had one record left over from the cut.
 
+With all changes, two runs gave 165 and 92 Mbit/s, a p99 of 64 ms in both against 21 and 16 ms connected,
+and a lag p99 below 200 ms. So the slower drain bought no latency. Its low baseline probably made
+ordinary pauses count as congestion, from which the credit now recovers slowly.
+
 Both goals are still missed on three cores a site. While draining, the primary uses 1.6 of them, and the
 profile is flat: repacking 11%, flushes and compactions 12%, applying 11%, the JIT compiler 10%, gRPC 9%
 and the collector 8%, whose pauses alone fill 3.5% of the time. Most bytes arrive as inline objects, which
