@@ -61,3 +61,5 @@ A repeated rename or deletion is found by a hash of the user, method, path and k
 expires and is revoked with its issuer. The node that serves a proxied request or a relayed SSH session authenticates
 it again, and the proxied origin is a request attribute, which no header can set. The audit log's filters only narrow
 a log that the route has authorized.
+
+The test passed again on commit 4392862.

@@ -122,3 +122,15 @@ The results differed as follows. Up to eight cases of a row were examined, and t
 | Asynchronous Raft path | A follower's reply follows the flush, and one append runs at a time. The log worker's completion waits at most 1 s for the log's lock. Nothing that Ratis calls under its monitor waits for a peer. A read uses only statuses taken after it began. |
 | RocksDB | Prefix mode is used only for ascending scans within one table, where `SeekToFirst` seeks to the lower bound. |
 | `ProxyHttpStream` | Jetty calls `demand` only after a null read. `consumeAvailable` does not block, and `Expect` is not forwarded. |
+
+### On the final code
+
+The later changes up to commit 4392862 were read too. On that commit, the comparison ran with 90 new
+histories and 1,842 commands, and a checkout after each sequence. `git fsck` and every checkout passed,
+and the differences were of the same kinds. There were two more findings:
+
+- `--shallow-exclude` applies a time filter from 1970 on, which drops a commit whose time has overflowed
+  in 2038. Five commands failed with "no commits selected", all in histories with such commits.
+- With a rate limiter, RocksDB takes its initial rate as `delayed_write_rate`. That is now 2 GB/s instead
+  of 16 MB/s, so writes are hardly slowed before they are stopped. It was left so, because the pacing of
+  background writes was measured with it.
