@@ -3,6 +3,7 @@ package dev.legate.testing.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import dev.legate.cli.local.ClusterSpec;
 import dev.legate.cli.local.LocalCluster;
 import dev.legate.cli.local.LocalCluster.Lifetime;
@@ -42,12 +43,15 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster extends ClusterClient implements AutoCloseable {
   /** Short-lived nodes that share a machine gain nothing from the optimizing compiler. */
   private static final List<String> LOW_OVERHEAD_JVM_OPTIONS =
-      List.of(
-          "-XX:TieredStopAtLevel=1",
-          "-XX:ReservedCodeCacheSize=240m",
-          "-XX:+UseSerialGC",
-          "-XX:MaxTenuringThreshold=15",
-          "-Xmn96m");
+      ImmutableList.<String>builder()
+          .add(
+              "-XX:TieredStopAtLevel=1",
+              "-XX:ReservedCodeCacheSize=240m",
+              "-XX:+UseSerialGC",
+              "-XX:MaxTenuringThreshold=15",
+              "-Xmn96m")
+          .addAll(ClassArchive.listJvmOptions())
+          .build();
 
   private static @Nullable TestCluster sharedCluster;
 
@@ -352,6 +356,12 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
         }
         cluster.local.updateNetwork(_ -> conditions);
         cluster.local.start(Lifetime.ATTACHED);
+        if (!jvmTuning.isEmpty()) {
+          cluster
+              .process(cluster.primary().node(0))
+              .findHandle()
+              .ifPresent(ClassArchive::createFrom);
+        }
         return cluster;
       } catch (RuntimeException e) {
         cluster.close();

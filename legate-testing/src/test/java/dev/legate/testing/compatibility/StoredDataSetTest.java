@@ -20,7 +20,7 @@ class StoredDataSetTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = "format-1.zip")
+  @ValueSource(strings = {"format-1.zip", "format-2.zip"})
   void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
     ClusterSpec spec =
         new ClusterSpec(
