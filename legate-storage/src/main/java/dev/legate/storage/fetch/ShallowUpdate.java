@@ -13,6 +13,7 @@ import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.filter.CommitTimeRevFilter;
+import org.eclipse.jgit.revwalk.filter.RevFilter;
 
 /**
  * How a client's set of shallow commits, those whose parents it lacks, changes in a fetch.
@@ -87,7 +88,10 @@ public record ShallowUpdate(List<RevCommit> shallow, List<RevCommit> unshallow) 
         walk.listRange(
                 wants,
                 walk.peelToCommits(exclusion.excludedTips()),
-                CommitTimeRevFilter.after(Instant.ofEpochSecond(exclusion.minEpochSecond())),
+                // JGit makes times after 2038 negative.
+                exclusion.minEpochSecond() == 0
+                    ? RevFilter.ALL
+                    : CommitTimeRevFilter.after(Instant.ofEpochSecond(exclusion.minEpochSecond())),
                 Integer.MAX_VALUE)
             .orElseThrow();
     if (commits.isEmpty()) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,21 @@ class FetchComparisonTest {
       }
     }
     actual.run("fsck", "--strict");
+  }
+
+  @Test
+  void excludesByRefAmongCommitsDatedAfter2038() {
+    StockGit origin =
+        StockGit.init(directory.resolve("origin"), url)
+            .withEnvironment("GIT_COMMITTER_DATE", "2200000000 +0000");
+    origin.run("tag", "v1", origin.commitFile("file", "1", "First"));
+    String tip = origin.commitFile("file", "2", "Second");
+    origin.run("push", "origin", "main", "v1");
+    StockGit clone = StockGit.inDirectory(directory.resolve("clone"));
+
+    clone.run("clone", "--shallow-exclude=v1", url, ".");
+
+    assertThat(clone.run("rev-list", "HEAD").stdout().lines()).containsExactly(tip);
   }
 
   /**
