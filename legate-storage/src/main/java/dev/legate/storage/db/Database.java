@@ -111,6 +111,8 @@ public final class Database implements AutoCloseable {
             .setMaxTotalWalSize(cacheBytes / 2)
             .setMaxBackgroundJobs(4)
             .setRateLimiter(backgroundLimiter)
+            // The default is the limiter's rate, which would not slow writes before they stop.
+            .setDelayedWriteRate(16 << 20)
             .setMaxOpenFiles(1024)
             .setBytesPerSync(1 << 20)
             .setWalBytesPerSync(1 << 20)

@@ -17,23 +17,26 @@ class BacklogTest {
 
   @Test
   void drainingSiteDoesNotSendThePeersRecordsBack() {
-    TestCluster cluster = TestCluster.shared();
-    TestUser user = cluster.createUser("asha");
-    TestProject project = cluster.createProject(user);
-    cluster.cutLinkAndAwaitDetection();
-    new TrackedBranch(user, project, "bangalore/data")
-        .tryPush(cluster.replica(), 12 << 20)
-        .requireAcknowledged();
-    new TrackedBranch(user, project, "frankfurt/data")
-        .tryPush(cluster.primary(), 3 << 20)
-        .requireAcknowledged();
-    double sentBefore = cluster.sumMetric(cluster.replica(), SENT_BYTES);
+    // With more nodes, a change of leader can send a file again to another one.
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestUser user = cluster.createUser("asha");
+      TestProject project = cluster.createProject(user);
+      cluster.cutLinkAndAwaitDetection();
+      new TrackedBranch(user, project, "bangalore/data")
+          .tryPush(cluster.replica(), 12 << 20)
+          .requireAcknowledged();
+      new TrackedBranch(user, project, "frankfurt/data")
+          .tryPush(cluster.primary(), 3 << 20)
+          .requireAcknowledged();
+      double sentBefore = cluster.sumMetric(cluster.replica(), SENT_BYTES);
 
-    cluster.setBandwidth(40_000_000);
-    cluster.healLink();
-    cluster.awaitConvergence();
+      cluster.setBandwidth(40_000_000);
+      cluster.healLink();
+      cluster.awaitConvergence();
 
-    assertThat(cluster.sumMetric(cluster.replica(), SENT_BYTES) - sentBefore).isLessThan(15 << 20);
+      assertThat(cluster.sumMetric(cluster.replica(), SENT_BYTES) - sentBefore)
+          .isLessThan(15 << 20);
+    }
   }
 
   @Test
