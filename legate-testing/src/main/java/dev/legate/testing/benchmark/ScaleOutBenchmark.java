@@ -23,6 +23,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Option;
 public final class ScaleOutBenchmark implements Callable<Integer> {
   private static final int USER_COUNT = 100;
   private static final int MONOREPO_FILE_COUNT = 1000;
+  private static final int SHARED_PROJECT_COUNT = 10;
+  private static final int COLLABORATOR_COUNT = 20;
   private static final int CREATOR_COUNT = 512;
   private static final int PROJECTS_PER_REPORT = 20_000;
 
@@ -91,6 +94,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       description = "Untimed load before the first measurement.")
   private Duration warmUpTime = Duration.ZERO;
 
+  private final Map<String, List<TestUser>> collaboratorsByPath = new HashMap<>();
+
   @Override
   public Integer call() {
     ClusterClient cluster = new ClusterClient(ClusterDescriptor.read(descriptorFile));
@@ -124,6 +129,10 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
         Parallel.map(
             projectCount,
             index -> createProject(cluster, users.get(index % USER_COUNT), "project-" + index));
+    remotes.stream()
+        .limit(SHARED_PROJECT_COUNT)
+        .forEach(remote ->
+            addCollaborators(cluster, remote, users.reversed().subList(0, COLLABORATOR_COUNT)));
     // Returns once every node has this project, and so all earlier ones.
     cluster.createProject(users.getFirst());
     Dataset primary = Dataset.create(remotes, cluster.primary().name(), MONOREPO_FILE_COUNT);
@@ -168,7 +177,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
         } else {
           measureThroughput(
               cluster, routing + " uniform", () -> drawUniformly(dataset).pushCommit(0));
-          measureThroughput(cluster, routing + " Zipf", () -> dataset.drawProject().pushCommit(0));
+          measureThroughput(
+              cluster, routing + " Zipf", () -> drawByPopularity(dataset).pushCommit(0));
         }
       });
     }
@@ -193,11 +203,11 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   }
 
   private CompletableFuture<Latencies> startPushes(Dataset dataset) {
-    return OpenLoop.start(rate, duration, () -> dataset.drawProject().pushCommit(0));
+    return OpenLoop.start(rate, duration, () -> drawByPopularity(dataset).pushCommit(0));
   }
 
   private CompletableFuture<Latencies> startFetches(Dataset dataset) {
-    return OpenLoop.start(5.0 * rate, duration, () -> dataset.drawProject().fetchCommit());
+    return OpenLoop.start(5.0 * rate, duration, () -> drawByPopularity(dataset).fetchCommit());
   }
 
   private void measureThroughput(
@@ -246,6 +256,28 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       System.out.printf(
           "  converged %d ms later%n", stopwatch.elapsed().toMillis() - elapsedMillis);
     }
+  }
+
+  /** A node would take the traffic of a popular project for a flood if one user sent all of it. */
+  private void addCollaborators(ClusterClient cluster, Remote remote, List<TestUser> users) {
+    String path = remote.chooseUrl().getPath();
+    String prefix = "/api/v3/repos" + path.replace(".git", "/collaborators/");
+    Parallel.map(
+        users.size(),
+        index ->
+            cluster
+                .primary()
+                .api(remote.user())
+                .put(prefix + users.get(index).login(), Map.of("permission", "push")));
+    collaboratorsByPath.put(path, users);
+  }
+
+  private SyntheticProject drawByPopularity(Dataset dataset) {
+    SyntheticProject project = dataset.drawProject();
+    List<TestUser> users = collaboratorsByPath.get(project.remote().chooseUrl().getPath());
+    return users == null
+        ? project
+        : project.withUser(users.get(ThreadLocalRandom.current().nextInt(users.size())));
   }
 
   private SyntheticProject drawUniformly(Dataset dataset) {

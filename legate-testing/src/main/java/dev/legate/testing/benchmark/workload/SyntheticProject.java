@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,11 @@ public final class SyntheticProject {
 
   public Remote remote() {
     return remote;
+  }
+
+  /** Returns the same project and branches, reached with the credentials of {@code user}. */
+  public SyntheticProject withUser(TestUser user) {
+    return new SyntheticProject(new Remote(remote.urls(), user), branches);
   }
 
   /** Pushes one new commit to a branch that no other push is using. */
