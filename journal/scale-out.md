@@ -20,10 +20,45 @@ We expected 12 nodes to give 3.2 times the throughput of 3, and got 1.9.
 | 128 clients, two shards a node, default JIT | 286–330 | 207–259 | 352–415 |
 | 32 clients and one shard a node, C1 only | 268–303 | 253–303 | 517–553 |
 
-With the default JIT, compilation still took up to a quarter of each node after two minutes. Three more causes
-are likely, and we did not separate them: beyond three nodes most requests are proxied; more shards mean smaller
-batches; and clients choose nodes at random, so the slowest VM holds most of them. In one sample a node was 77%
-idle while three others in its site had no idle time. Next, try a balancer that routes by project.
+We suspected proxying, smaller batches and the slowest VM. To separate them, the benchmark now reports the CPU
+time of a push, the commands in a log entry and each machine's utilization. The table has warm rounds of one
+start of each build, on the same VMs: a single site of 2-core nodes, 32 clients a node, uniform pushes.
+
+| Build and routing | 3 nodes: pushes/s | CPU, ms | 12 nodes: pushes/s | CPU, ms | Commands an entry |
+|---|---|---|---|---|---|
+| Loopback proxy, random node | 331–377 | 9.2–10.9 | 805–907 | 15.4–17.3 | 1.2–1.3 |
+| Loopback proxy, fewest connections | 395–465 | 7.8–9.5 | 853–957 | 15.2–16.5 | 1.3–1.4 |
+| In-process proxy, random node | 257–420 | 8.7–13.7 | 1,133–1,252 | 11.6–12.8 | 1.2–1.5 |
+| In-process proxy, by project | 574–598 | 6.1–6.6 | 1,988–2,238 | 6.8–7.7 | 2.0–2.3 |
+
+- **Proxying was the cause.** A request took two round trips, a new gRPC call and a second HTTP exchange on a
+  loopback socket. It is now one message on a pooled stream, which the holder hands to Jetty on the same thread.
+  The 401 was already answered by the entry node.
+- **Avoiding the hop gained more than making it cheap.** A push that reaches its leader also saves the forwarded
+  proposal, and one proposer batches better than three, so three nodes gain too. We chose a response header
+  over a redirect, which Git reports with a warning and which needs a public address for each node.
+- **Batches did not shrink** with more nodes, because clients grow with the shards. That guess was wrong.
+- **Uneven VMs mattered little** once the outliers were discarded: choosing the node with the fewest connections
+  gave 12 nodes about 5%.
+- **Warm-up** was a fourth cause. After five minutes, compilation was a third of each node's profile. From the
+  third row on, compiler threads ran at a higher priority; the first two rows had that only at their end.
+
+Zipf traffic gave 12 nodes 1,521–1,832 pushes a second on that build, and 736–772 on the final one with two sites.
+One user sent all pushes of the most popular project, and nodes had begun to queue such a flood. With 20 users for
+each popular project it gave 1,075–1,193. That project has 13% of the pushes, and they all go to one leader.
+We did not try balancing by traffic.
+
+## Growth
+
+The planner counted replicas. Added nodes were filled with new, empty shards, after which the counts were even
+and existing projects had no reason to move. Shards now have a weight: their project count relative to the
+largest, rounded to a power of two. Each shard is balanced against those at least as heavy. With one sum of
+weights, the empty shards would make a node look too full for a large one.
+
+With nine nodes added under load, the six original shards spread over all twelve. Splitting shards was not built.
+
+The membership test then stalled once, and not in 140 local repeats. On 21 VMs it stalled in about 6% of the
+runs: Ratis refuses to exchange one of two members. Such a group now grows before it shrinks.
 
 ## Three sites of 30 nodes
 
@@ -34,5 +69,28 @@ idle while three others in its site had no idle time. Next, try a balancer that 
 | Polls end without the slowest member, so their calls piled up on it: 895 threads. | Concurrent polls share one call to each member. The next run had no failure. |
 | Proxied advertisements seemed empty. | The benchmark's client could not read a body that ends with the connection. |
 
-Every node applies every catalog write, so project creation does not scale out. At 67 a second, we stopped at
-5,500 projects and loaded 140,000 on a three-node site instead.
+At 67 new projects a second, that run stopped at 5,500. We blamed the catalog, which every node applies. That
+was mostly wrong: applying it was 5% of a node's profile.
+
+| Change | Measured on | New projects a second |
+|---|---|---|
+| Assign shards to the next IDs in bulk | 15 nodes, one run each | 203 to 239 |
+| At most 25 catalog reads a second on a node that does not vote | The same | 239 to 241; p99 3.5 to 2.6 s |
+| One catalog synchronization for a new project, not three | Not measured alone | |
+| Poll the last known members for the leader, and send fewer heartbeats | Three sites of 30 | About 105 to 188–298 |
+
+The limit on reads is within the noise at 15 nodes, and our comparison at 30 did not finish. It stays because it
+bounds the calls that a voter serves. The last row also changed from C1 to the default JIT.
+
+The cause showed as 11,000 TCP segments a second on a node that does not vote, which kept answering
+status requests. A poll for the metadata leader asked every node in the settings, in case all voters had been
+replaced, so each synchronization cost 30 calls. With both changes, the primary's CPU time at 200 pushes a
+second fell from 102–110 to 53–55 ms a push, background work included.
+
+## An unexplained backlog of fetches
+
+One process generated 1,000 fetches a second for each of two sites. With 1,000 projects all four rounds kept up;
+with 140,000, four of seven reached the generator's limit of 2,000 fetches in flight, at both sites at once. The
+nodes were about 30% busy, and their logs after the first three gave fetch requests a p99 below 20 ms. Pushes
+use their own sockets and mostly kept their latency. We suspect the generator's shared HTTP client, but did not
+prove it. Next, run one generator for each site.
