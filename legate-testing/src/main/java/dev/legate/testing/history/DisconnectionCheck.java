@@ -38,7 +38,7 @@ final class DisconnectionCheck extends Check {
   }
 
   private void checkNeedsNoLink(Operation<OpenReview> open) {
-    if (open.error().contains("disconnected")) {
+    if (open.error().contains("disconnected") || open.error().contains("no review numbers")) {
       report(Promise.AUTONOMY, "A new review failed for lack of the link", open);
     }
   }
