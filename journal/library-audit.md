@@ -132,6 +132,6 @@ and the differences were of the same kinds. There were two more findings:
 - `--shallow-exclude` applies a time filter from 1970 on, which drops a commit whose time has overflowed
   in 2038. Five commands failed with "no commits selected", all in histories with such commits.
   Since fixed; `FetchComparisonTest`.
-- With a rate limiter, RocksDB takes its initial rate as `delayed_write_rate`. That is now 2 GB/s instead
-  of 16 MB/s, so writes are hardly slowed before they are stopped. It was left so, because the pacing of
-  background writes was measured with it.
+- With a rate limiter, RocksDB takes its initial rate as `delayed_write_rate`. That was 2 GB/s instead
+  of 16 MB/s, so writes were hardly slowed before they were stopped. It is now set to 16 MB/s; the pacing of
+  background writes was measured before that.
