@@ -28,6 +28,7 @@ backlog is empty or the backup is complete, destroys the site, and resumes them 
 | P6, 9 times in 49 faults | After `outcome unknown`, the repeat of a merge or a project creation was refused as `site_disconnected`, although the first attempt took effect. This was a documented limit. | The repeat stays unknown until the owner answers. |
 | Webhooks, once in 3,365 deliveries | A hook delivered version 9 of a branch before versions 6 to 8. Those had overtaken the backlog with the lease, and their events waited for the stream. | Events fire when a record is applied early. |
 | Webhooks, with `cluster.payloadRetention=30s` | A restored site whose backup was older than that received projects as snapshots, and its hooks skipped the changes in them. | None: the records are gone. It is a documented limit. |
+| New reviews refused, after 14 of 14 restores of a replica | The restore voids the replica's number blocks, and its recovery ended before new ones arrived. | A push now requests a block. Refusals remain if the link drops within seconds of the recovery: 7 of 31 restores in the checker, whose link is down about half of the time. Staying in recovery instead would refuse all reads and writes for that cut. |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
 The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
@@ -73,6 +74,7 @@ clients, about 14 faults and 3,000 operations). The last ran on separate machine
 | A granted number block does not advance the cursor | 211 | P3: a review number issued twice; P1: lost writes, no convergence |
 | No ownership check | 354 | P1: acknowledged pushes lost, no convergence; P4: a history that is not a prefix |
 | No recovery guard | 70 | P1: acknowledged pushes, reviews and a merge lost; P3: IDs issued twice |
+| A merge does not check the review's version (two minutes, 48 clients) | 10 | P2: a review took both a merge and a new revision |
 | The Raft log is never synced | 523 | P1: acknowledged pushes lost; P3; P4 |
 
 Two first attempts were not caught:
@@ -110,5 +112,9 @@ answer, and showing that nothing arrives would need a timer.
   scenario failed. The local cluster was given 1 s when it had more nodes than cores. That was the wrong fix: it changed
   the timing of a failing test and left an overloaded production machine exposed. Nodes now adapt their own timeout, and
   the special case is gone.
+- The check that a new review needs no link first matched only one of two refusal messages, and reported a one-hour run
+  with 66 refusals as clean. The counts in docs/testing.md come from the recorded histories.
+- The first guess for the skipped webhook events was the jump of a hook's cursor past trimmed records. A warning added
+  there never appeared in the next run: a snapshot does not move that position.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.
