@@ -52,6 +52,7 @@ final class HistoryRun {
   private final Settings settings;
   private final Path cloneDirectory;
   private final SplittableRandom random;
+  private volatile boolean isHealed;
 
   private HistoryRun(
       Workspace workspace,
@@ -108,6 +109,7 @@ final class HistoryRun {
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }
       }
+      isHealed = true;
       long healedNanos = recorder.getElapsedNanos();
       if (!Polling.waitUntil(
           ClusterClient.TIMEOUT,
@@ -125,7 +127,8 @@ final class HistoryRun {
       ClientContext context =
           new ClientContext(workspace, recorder, sites.get(index % sites.size()), random.split());
       Path directory = cloneDirectory.resolve("client-" + index);
-      tasks.startTask(new Workload(context, reviews, directory, settings.thinkTime())::runStep);
+      Workload workload = new Workload(context, reviews, directory, settings.thinkTime());
+      tasks.startTask(() -> workload.runStep(isHealed));
     }
   }
 

@@ -29,8 +29,13 @@ final class Workload {
     addStep(1, new ProjectClient(context, branches)::createAndPush);
   }
 
-  void runStep() {
-    context.drawElement(weightedSteps).run();
+  /**
+   * After the last fault every step must succeed once, so a rare one is then drawn as often as any.
+   */
+  void runStep(boolean isHealed) {
+    context
+        .drawElement(isHealed ? weightedSteps.stream().distinct().toList() : weightedSteps)
+        .run();
     context.sleepAround(meanThinkTime);
   }
 
