@@ -46,3 +46,19 @@ p99 under 100 ms.
   baseline reads the processes' CPU time whereas the final build reads the cores' busy time.
 - Each commit ran its own benchmark code and default JVM options. `-XX:ActiveProcessorCount` is 6 for a
   node of the baseline and 2 for a node of the final build, so the gap is not the product's alone.
+
+## Stock Git on three builds
+
+One benchmark, that of `4392862`, started the nodes of each build through `--jvm-option=--class-path=…`. The older
+builds got the JVM's default tuning, as they had then. The runs rotated on one 8-core VM, with one core a node:
+`warm-up --cores 3 --rate 20 --warm-up 2500 --duration 20s`. The third run of `7ca1426` was cut off for lack of time.
+
+| After the warm-up | Stock Git p50, ms | p99, ms | CPU ms a push |
+|---|---|---|---|
+| `baseline` | 33, 79, 68 | 64, 147, 123 | 49, 89, 85 |
+| `7ca1426` | 71, 70 | 113, 128 | 96, 86 |
+| `4392862` | 53, 49, 48 | 79, 78, 75 | 44, 39, 42 |
+
+No push failed. The baseline's first run was the fastest of all; the VM's speed probably changed. No JVM had finished
+compiling, so much of the gain is that of the [JVM options](jvm-options.md). With the same options, side by side on a
+32-core machine at 150 pushes/s, `7ca1426` and `f035731` were level: p99 28 and 24 ms, CPU 15.0 and 15.4 ms, in one run.
