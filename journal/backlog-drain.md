@@ -138,3 +138,10 @@ repacker's rate by it. A database that then falls behind lowers the credit.
 
 It helped in three runs of four. The pacer learns the disk's rate only by exceeding it, and it gives way
 when RocksDB is about to stall.
+
+## Three nodes a site
+
+The tuning above used one node a site. The only full-size run with three, which is in [the manual](../docs/sites.md#measured-drain),
+had a draining p99 of 2.5 to 5 s, 25 to 45 times the connected one. The cause is not known. Six nodes shared one disk, and the
+host was busy. Other suspects are the pacing of background writes together with RocksDB's delayed write rate of 16 MB/s,
+which was restored after the tuning, and credits that react too slowly.
