@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
 import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.io.Disk;
@@ -121,7 +122,7 @@ public final class NodeStore implements AutoCloseable {
   private static void requireKnownFormat(Database database, Path root) throws IOException {
     byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
     if (stored == null || Ints.fromByteArray(stored) < FormatVersion.CURRENT) {
-      try (Database.Batch batch = database.newBatch()) {
+      try (DatabaseBatch batch = database.newBatch()) {
         batch
             .newWriter(Keyspace.NODE)
             .put(FORMAT_VERSION_KEY, Ints.toByteArray(FormatVersion.CURRENT));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseBatch;
+import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.proto.ReplicaState;
 import java.io.UncheckedIOException;
@@ -25,7 +27,7 @@ record ShardKeyspaces(int shardId, int slot) {
     return new ShardKeyspaces(shardId, 1 - slot);
   }
 
-  static ReplicaState readReplicaState(Database.View view, int shardId) {
+  static ReplicaState readReplicaState(DatabaseView view, int shardId) {
     byte[] value = view.get(Keyspace.NODE, encodeReplicaKey(shardId));
     try {
       return value == null ? toReplicaState(0, LogPosition.NONE) : ReplicaState.parseFrom(value);
@@ -35,14 +37,14 @@ record ShardKeyspaces(int shardId, int slot) {
   }
 
   /** Records that this slot holds the replica's state as of {@code position}. */
-  void activate(Database.Batch batch, LogPosition position) {
+  void activate(DatabaseBatch batch, LogPosition position) {
     batch
         .newWriter(Keyspace.NODE)
         .put(encodeReplicaKey(shardId), toReplicaState(slot, position).toByteArray());
   }
 
   void clear(Database database) {
-    try (Database.Batch batch = database.newBatch()) {
+    try (DatabaseBatch batch = database.newBatch()) {
       batch.deleteAll(state());
       batch.deleteAll(objects());
       batch.write();

@@ -6,7 +6,8 @@ import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseSnapshot;
+import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.PackFiles;
@@ -25,11 +26,11 @@ import java.util.TreeSet;
 /** The state of a shard after one commit. It is cheap and does not block later commits. */
 public final class ShardSnapshot implements AutoCloseable {
   private final ShardStore shard;
-  private final Database.SnapshotView view;
+  private final DatabaseSnapshot view;
   private final ShardKeyspaces keyspaces;
   private final LogPosition position;
 
-  ShardSnapshot(ShardStore shard, Database.SnapshotView view) {
+  ShardSnapshot(ShardStore shard, DatabaseSnapshot view) {
     this.shard = shard;
     this.view = view;
     ReplicaState state = ShardKeyspaces.readReplicaState(view, shard.getShardId());
@@ -66,7 +67,7 @@ public final class ShardSnapshot implements AutoCloseable {
     view.close();
   }
 
-  Database.View getView() {
+  DatabaseView getView() {
     return view;
   }
 

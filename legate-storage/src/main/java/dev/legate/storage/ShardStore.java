@@ -6,6 +6,7 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ReplicaState;
@@ -98,7 +99,7 @@ public final class ShardStore {
         mutation.apply(command);
         maintenance.scheduleRepackIfNeeded(project, mutation.finish());
       }
-      try (Database.Batch batch = database.newBatch()) {
+      try (DatabaseBatch batch = database.newBatch()) {
         buffer.writeTo(batch.newWriter(keyspaces.state()));
         objectBuffer.writeTo(batch.newWriter(keyspaces.objects()));
         keyspaces.activate(batch, position);
@@ -203,7 +204,7 @@ public final class ShardStore {
         return false;
       }
       mutation.finish();
-      try (Database.Batch batch = database.newBatch()) {
+      try (DatabaseBatch batch = database.newBatch()) {
         buffer.writeTo(batch.newWriter(keyspaces.objects()));
         batch.write();
       }
@@ -233,7 +234,7 @@ public final class ShardStore {
   private void switchTo(ShardKeyspaces target, LogPosition position) {
     writeLock.lock();
     try {
-      try (Database.Batch batch = database.newBatch()) {
+      try (DatabaseBatch batch = database.newBatch()) {
         target.activate(batch, position);
         batch.write();
       }

@@ -6,7 +6,8 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseBatch;
+import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.proto.SnapshotFrame;
@@ -66,7 +67,7 @@ final class SnapshotCodec {
     if (formatVersion < 1 || formatVersion > FormatVersion.CURRENT) {
       throw new IOException("Unsupported snapshot: formatVersion=" + formatVersion);
     }
-    try (Database.Batch batch = shard.getResources().database().newBatch()) {
+    try (DatabaseBatch batch = shard.getResources().database().newBatch()) {
       while (true) {
         SnapshotFrame frame = readFrame(input);
         switch (frame.getKindCase()) {
@@ -85,7 +86,7 @@ final class SnapshotCodec {
   }
 
   private static void writeEntries(
-      Database.View view,
+      DatabaseView view,
       Keyspace keyspace,
       Function<SnapshotFrame.Entry, SnapshotFrame.Builder> toFrame,
       OutputStream output)
@@ -121,7 +122,7 @@ final class SnapshotCodec {
     return frame;
   }
 
-  private static void putEntry(Database.Batch batch, Keyspace keyspace, SnapshotFrame.Entry entry) {
+  private static void putEntry(DatabaseBatch batch, Keyspace keyspace, SnapshotFrame.Entry entry) {
     batch.newWriter(keyspace).put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
     if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
       batch.write();

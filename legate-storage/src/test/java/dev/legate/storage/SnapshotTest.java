@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.storage.db.Database;
+import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import java.io.ByteArrayInputStream;
@@ -153,7 +153,7 @@ class SnapshotTest extends StoreFixture {
 
   @Test
   void refusesNewerFormat() {
-    try (Database.Batch batch = node.shard.getResources().database().newBatch()) {
+    try (DatabaseBatch batch = node.shard.getResources().database().newBatch()) {
       batch
           .newWriter(Keyspace.NODE)
           .put("format-version".getBytes(UTF_8), Ints.toByteArray(FormatVersion.CURRENT + 1));

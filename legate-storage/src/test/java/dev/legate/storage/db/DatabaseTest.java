@@ -34,7 +34,7 @@ class DatabaseTest {
     var expected = new MemoryStore();
     for (int round = 0; round < 8; round++) {
       try (Database database = openDatabase();
-          Database.Batch batch = database.newBatch()) {
+          DatabaseBatch batch = database.newBatch()) {
         for (int count = 0; count < 6; count++) {
           byte[] addedKey = drawKey();
           byte[] deletedKey = drawKey();
@@ -60,7 +60,7 @@ class DatabaseTest {
   @Test
   void verificationFindsDamageInLargeValue() throws IOException {
     try (Database database = openDatabase();
-        Database.Batch batch = database.newBatch()) {
+        DatabaseBatch batch = database.newBatch()) {
       batch.newWriter(KEYSPACE).put(drawKey(), new byte[100_000]);
       batch.write();
     }
