@@ -7,7 +7,7 @@ import dev.legate.core.proto.Command;
  * with any change that makes the state machine produce other bytes from the same command.
  */
 public final class FormatVersion {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   private FormatVersion() {}
 
