@@ -100,6 +100,11 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../legate-core/src/main/protobuf</importPath>
+          </importPaths>
+        </configuration>
       </plugin>
       <plugin>
         <groupId>gg.jte</groupId>

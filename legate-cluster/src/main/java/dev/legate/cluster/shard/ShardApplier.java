@@ -103,7 +103,8 @@ public final class ShardApplier implements LogApplier {
     appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, content.size()));
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {
-      if (!evaluation.outcome().records().isEmpty()) {
+      if (!evaluation.outcome().records().isEmpty()
+          || evaluation.command().getInstallSnapshot().getLast()) {
         listener.onRecordsApplied(
             shardId, evaluation.command().getProjectId(), evaluation.outcome().records());
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Typed reads of one project's tables. Every shard key starts with the 8-byte project ID. */
@@ -52,6 +53,17 @@ public sealed class Tables permits MutableTables {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
       reader.scan(startKey, endKey, order, (_, value) -> visitor.test(table.decodeValue(value)));
     }
+  }
+
+  public final <V> void forEach(Table<V> table, Consumer<V> visitor) {
+    scan(
+        table,
+        Key.EMPTY,
+        ScanOrder.ASCENDING,
+        value -> {
+          visitor.accept(value);
+          return true;
+        });
   }
 
   public final <V> List<V> list(Table<V> table, Key prefix) {

@@ -9,6 +9,7 @@ import dev.legate.core.proto.RefState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads a project's refs and their histories. */
@@ -71,12 +72,19 @@ public final class RefView {
   /** Returns the updates of {@code name} since {@code timeMillis}, newest first. */
   public List<RefHistoryEntry> listHistorySince(String name, long timeMillis) {
     List<RefHistoryEntry> entries = new ArrayList<>();
-    tables.scan(
-        HISTORY,
-        Key.of(name),
-        ScanOrder.DESCENDING,
-        entry -> entry.getTimeMillis() >= timeMillis && entries.add(entry));
+    scanHistoryBackward(name, entry -> entry.getTimeMillis() >= timeMillis && entries.add(entry));
     return entries;
+  }
+
+  /** Visits the updates of {@code name}, newest first, until the visitor returns false. */
+  public void scanHistoryBackward(String name, Predicate<RefHistoryEntry> visitor) {
+    tables.scan(HISTORY, Key.of(name), ScanOrder.DESCENDING, visitor);
+  }
+
+  /** Visits every name that has a history, including those of deleted refs. */
+  public void forEachWrittenName(Consumer<String> visitor) {
+    tables.forEach(REFS, ref -> visitor.accept(ref.getName()));
+    tables.forEach(DELETED_REFS, ref -> visitor.accept(ref.getName()));
   }
 
   /** Returns an existing ref that is a directory of {@code name}, or lies in that directory. */

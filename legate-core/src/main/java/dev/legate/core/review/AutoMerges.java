@@ -1,14 +1,18 @@
 package dev.legate.core.review;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.proto.WriteStamp;
+import java.util.List;
 import java.util.Optional;
 
 /** Records and cancels requests to merge when ready. */
@@ -31,9 +35,52 @@ final class AutoMerges {
             .setUser(Reviews.toUser(context.actor()))
             .setRevision(review.getCurrentRevision().getNumber())
             .setMergeEpoch(review.getMergeEpoch())
+            .setSubmitted(
+                new ReviewView(context.view()).hasSubmittedAutoMerge(review, context.site()))
             .setOptions(options.toBuilder().setExpectedHeadId(Reviews.getHeadId(review)))
             .setStamp(WriteStamps.create(context)));
     ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_ENABLED, "");
+  }
+
+  /** Precedes each merge attempt, so that {@link #cancelAll} knows whether one can be in flight. */
+  static void submit(CommandContext context, Review review, WriteStamp stamp) {
+    AutoMerge request = requireActive(context, review, context.site(), stamp.getSequence());
+    if (!request.getSubmitted()) {
+      emit(context, review, request.toBuilder().setSubmitted(true));
+    }
+  }
+
+  /** Returns the request of {@code site}, which must have {@code sequence} unless that is 0. */
+  @CanIgnoreReturnValue
+  static AutoMerge requireActive(
+      CommandContext context, Review review, String site, long sequence) {
+    return new ReviewView(context.view())
+        .findAutoMerge(review, site)
+        .filter(request -> sequence == 0 || request.getStamp().getSequence() == sequence)
+        .orElseThrow(() ->
+            new RefusedException(Code.INVALID, "the request to merge when ready was canceled"));
+  }
+
+  /**
+   * A site cancels its own request by itself until it submits it. Any other cancellation needs the
+   * review's lease, as a merge does, so exactly one of the two is accepted.
+   */
+  static void cancelAll(CommandContext context, Review review) {
+    Reviews.requireOpen(review);
+    ReviewView view = new ReviewView(context.view());
+    List<AutoMerge> requests = view.listAutoMerges(review);
+    if (!view.getOwner(review).equals(context.site())
+        && requests.size() == 1
+        && requests.getFirst().getStamp().getSite().equals(context.site())
+        && !requests.getFirst().getSubmitted()) {
+      emit(context, review, requests.getFirst().toBuilder().setCanceled(true));
+      ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_CANCELED, "");
+      return;
+    }
+    // Also without a visible request, because one may still be in another site's outbox.
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    writer.cancelAutoMerges();
+    writer.commit();
   }
 
   static void cancel(CommandContext context, Review review, CancelAutoMerge command) {

@@ -32,9 +32,9 @@ final class MergeHandler {
       throw new RefusedException(
           Code.CONFLICT, "review #%d changed during the merge".formatted(review.getNumber()));
     }
-    if (!merge.getAutoMergeSite().isEmpty()
-        && view.findAutoMerge(review, merge.getAutoMergeSite()).isEmpty()) {
-      throw new RefusedException(Code.INVALID, "the request to merge when ready was canceled");
+    if (!merge.getAutoMergeSite().isEmpty()) {
+      AutoMerges.requireActive(
+          context, review, merge.getAutoMergeSite(), merge.getAutoMergeSequence());
     }
     MergeRules.requireNoBlockers(review, MergeRules.listBlockers(view, review, merge.getTally()));
     Refs.update(context, targetRef, merge.getOldTargetId(), merge.getNewTargetId());

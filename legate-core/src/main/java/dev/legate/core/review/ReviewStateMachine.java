@@ -48,6 +48,9 @@ public final class ReviewStateMachine {
           AutoMerges.enable(context, review.get(), command.getEnableAutoMerge());
       case CANCEL_AUTO_MERGE ->
           AutoMerges.cancel(context, review.get(), command.getCancelAutoMerge());
+      case SUBMIT_AUTO_MERGE ->
+          AutoMerges.submit(context, review.get(), command.getSubmitAutoMerge());
+      case CANCEL_ALL_AUTO_MERGES -> AutoMerges.cancelAll(context, review.get());
       case KIND_NOT_SET ->
           throw new RefusedException(Code.INVALID, "the review command is of an unknown kind");
     }

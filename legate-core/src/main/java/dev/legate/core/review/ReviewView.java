@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -153,9 +154,14 @@ public final class ReviewView {
         .orElse(ReviewActivity.getDefaultInstance());
   }
 
+  /** Returns the comments of all kinds, including deleted ones, in the order of their IDs. */
+  public List<Comment> listAllComments(int number) {
+    return tables.list(ReviewTables.COMMENTS, Key.of(number));
+  }
+
   /** Returns the comments of all kinds that are not deleted, in {@link WriteStamps#ORDER}. */
   public List<Comment> listComments(int number) {
-    return tables.list(ReviewTables.COMMENTS, Key.of(number)).stream()
+    return listAllComments(number).stream()
         .filter(comment -> !comment.getDeleted())
         .sorted(COMMENT_ORDER)
         .toList();
@@ -232,6 +238,14 @@ public final class ReviewView {
         .filter(request -> isActive(review, request));
   }
 
+  boolean hasSubmittedAutoMerge(Review review, String site) {
+    return tables
+        .find(ReviewTables.AUTO_MERGES, Key.of(review.getNumber()).add(site))
+        .filter(
+            request -> request.getSubmitted() && request.getMergeEpoch() == review.getMergeEpoch())
+        .isPresent();
+  }
+
   /** Returns the reviews for which the local site has an active request to merge when ready. */
   public List<Review> listLocalAutoMergeReviews() {
     return loadReviews(tables.list(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY));
@@ -240,6 +254,10 @@ public final class ReviewView {
   /** Returns all statuses of a commit, newest first. */
   public List<CommitStatus> listStatuses(String commitId) {
     return tables.list(ReviewTables.STATUSES, Key.of(commitId)).reversed();
+  }
+
+  public void forEachStatus(Consumer<CommitStatus> visitor) {
+    tables.forEach(ReviewTables.STATUSES, visitor);
   }
 
   /** Searches from the newest status, so a recent one is found at once. */

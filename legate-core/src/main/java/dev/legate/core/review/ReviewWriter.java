@@ -136,6 +136,11 @@ final class ReviewWriter {
     }
   }
 
+  void cancelAutoMerges() {
+    review.setMergeEpoch(review.getMergeEpoch() + 1);
+    addEvent(Kind.AUTO_MERGE_CANCELED, "");
+  }
+
   void markMerged(String commitId) {
     close(Review.State.MERGED);
     review.setMergeCommitId(commitId);

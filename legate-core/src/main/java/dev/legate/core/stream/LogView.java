@@ -13,6 +13,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
 import java.util.Optional;
@@ -52,6 +53,24 @@ public final class LogView {
 
   public long getAppliedSequence(String origin) {
     return VersionVectors.getSequence(getApplied(), origin);
+  }
+
+  /** Returns the last record of each stream among the entries through {@code position}. */
+  public VersionVector computeLoggedThrough(long position) {
+    VersionVector.Builder vector = VersionVector.newBuilder();
+    getApplied()
+        .getHeadsMap()
+        .forEach((origin, head) -> {
+          long sequence = head.getSequence();
+          while (sequence > 0
+              && findIndexEntry(origin, sequence)
+                  .filter(entry -> entry.getPosition() <= position)
+                  .isEmpty()) {
+            sequence--;
+          }
+          vector.putHeads(origin, StreamHead.newBuilder().setSequence(sequence).build());
+        });
+    return vector.build();
   }
 
   public OutboxState getOutbox(String peer) {

@@ -84,11 +84,7 @@ public final class RecordReceiver {
               .formatted(view.site(), origin, delivery.getSender()));
     }
     LogState log = view.log().state();
-    boolean dependenciesApplied =
-        record.getDependenciesMap().entrySet().stream()
-            .allMatch(dependency ->
-                VersionVectors.getSequence(log.getApplied(), dependency.getKey())
-                    >= dependency.getValue());
+    boolean dependenciesApplied = VersionVectors.coversDependencies(log.getApplied(), record);
     if (record.getSequence() != VersionVectors.getSequence(Retirement.getReceived(view), origin) + 1
         || log.getNextSnapshotChunk() > 0
         // A rescue writes a record of this site, which must wait for the end of a recovery.

@@ -36,6 +36,14 @@ public final class VersionVectors {
         .allMatch(entry -> getSequence(vector, entry.getKey()) >= entry.getValue().getSequence());
   }
 
+  /**
+   * Returns whether {@code vector} includes the other streams' records that precede {@code record}.
+   */
+  public static boolean coversDependencies(VersionVector vector, ProjectRecord record) {
+    return record.getDependenciesMap().entrySet().stream()
+        .allMatch(dependency -> getSequence(vector, dependency.getKey()) >= dependency.getValue());
+  }
+
   /** Returns the later head of each stream. */
   public static VersionVector merge(VersionVector vector, VersionVector other) {
     VersionVector merged = vector;

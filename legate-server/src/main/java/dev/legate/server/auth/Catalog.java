@@ -68,7 +68,7 @@ public final class Catalog {
   }
 
   /** See {@link Federation#requireReadable}. */
-  void requireSiteReadable() {
+  public void requireSiteReadable() {
     federation.requireReadable();
   }
 

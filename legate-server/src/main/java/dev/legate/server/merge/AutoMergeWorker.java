@@ -173,6 +173,8 @@ public final class AutoMergeWorker implements AutoCloseable {
       if (suspensions.isSuspended(actor.getUserId())) {
         throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
       }
+      executeCommand(
+          project, actor, ReviewCommand.newBuilder().setNumber(number).setSubmitAutoMerge(stamp));
       merges.submitMerge(
           project,
           MergeRequest.newBuilder()
@@ -182,6 +184,7 @@ public final class AutoMergeWorker implements AutoCloseable {
               .setRequestId(
                   "auto-merge/%s/%d/%d".formatted(stamp.getSite(), stamp.getSequence(), number))
               .setAutoMerge(true)
+              .setAutoMergeSequence(stamp.getSequence())
               .build());
     } catch (RefusedException e) {
       if (MergeRules.isConflict(e.getRefusal())
@@ -189,18 +192,24 @@ public final class AutoMergeWorker implements AutoCloseable {
           || e.getCode() == Code.INVALID) {
         CancelAutoMerge.Builder cancel =
             CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage());
-        requireAccepted(
-            federation.execute(
-                Command.newBuilder()
-                    .setProjectId(project.getId())
-                    .setActor(actor)
-                    .setReview(
-                        ReviewCommand.newBuilder().setNumber(number).setCancelAutoMerge(cancel))
-                    .build()));
+        executeCommand(
+            project,
+            actor,
+            ReviewCommand.newBuilder().setNumber(number).setCancelAutoMerge(cancel));
       } else if (e.getCode() != Code.CONFLICT) {
         throw e;
       }
       // Otherwise the target's owner had later records, whose arrival starts another evaluation.
     }
+  }
+
+  private void executeCommand(Project project, Actor actor, ReviewCommand.Builder command) {
+    requireAccepted(
+        federation.execute(
+            Command.newBuilder()
+                .setProjectId(project.getId())
+                .setActor(actor)
+                .setReview(command)
+                .build()));
   }
 }

@@ -169,7 +169,8 @@ public final class MergeExecutor {
                 .setTally(check.tally())
                 .setDeleteSourceBranch(shouldDeleteSource(review))
                 .setReturnLeaseTo(previousOwner)
-                .setAutoMergeSite(request.getAutoMerge() ? callerSite : "");
+                .setAutoMergeSite(request.getAutoMerge() ? callerSite : "")
+                .setAutoMergeSequence(request.getAutoMergeSequence());
         CommandResult result =
             federation.execute(
                 Command.newBuilder()

@@ -7,8 +7,6 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
-import dev.legate.core.proto.AutoMerge;
-import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.MergeOptions;
@@ -29,7 +27,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -137,23 +134,13 @@ public final class MergeService {
         requestId);
   }
 
-  /** Cancels the requests of all sites, unreachable ones first, so that a refusal has no effect. */
+  /** Cancels the requests of all sites, or refuses if one of them has merged or still may. */
   public void cancelAutoMerge(ProjectAccess access, int number, String requestId) {
     access.require(Permission.WRITE);
-    store
-        .read(
-            access.projectId(),
-            snapshot -> snapshot.reviews().listAutoMerges(snapshot.reviews().getReview(number)))
-        .stream()
-        .map(AutoMerge::getStamp)
-        .sorted(Comparator.comparing(stamp -> federation.isConnected(stamp.getSite())))
-        .forEachOrdered(stamp ->
-            store.execute(
-                access,
-                ReviewCommand.newBuilder()
-                    .setNumber(number)
-                    .setCancelAutoMerge(CancelAutoMerge.newBuilder().setStamp(stamp)),
-                requestId + "/" + stamp.getSite()));
+    store.execute(
+        access,
+        ReviewCommand.newBuilder().setNumber(number).setCancelAllAutoMerges(true),
+        requestId);
   }
 
   @CanIgnoreReturnValue

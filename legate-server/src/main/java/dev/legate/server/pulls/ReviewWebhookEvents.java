@@ -14,6 +14,7 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
@@ -23,8 +24,10 @@ import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.webhook.WebhookEvent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.ObjectId;
@@ -75,17 +78,25 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
 
   private static List<WebhookEvent> describeEvents(
       RenderContext context, Review review, List<ReviewEvent> events) throws IOException {
-    List<ObjectNode> payloads =
-        events.stream().flatMap(event -> describeAction(context, review, event).stream()).toList();
-    if (payloads.isEmpty()) {
+    Map<String, ObjectNode> payloadsByKey = new LinkedHashMap<>();
+    for (ReviewEvent event : events) {
+      describeAction(context, review, event)
+          .ifPresent(
+              payload -> payloadsByKey.put(formatKey(event.getIndex(), event.getStamp()), payload));
+    }
+    if (payloadsByKey.isEmpty()) {
       return List.of();
     }
     ObjectNode pull = new PullJson(context).renderDetail(review);
-    return payloads.stream()
-        .map(payload ->
+    return payloadsByKey.entrySet().stream()
+        .map(entry ->
             new WebhookEvent(
                 "pull_request",
-                payload.put("number", review.getNumber()).<ObjectNode>set("pull_request", pull)))
+                entry.getKey(),
+                entry
+                    .getValue()
+                    .put("number", review.getNumber())
+                    .<ObjectNode>set("pull_request", pull)))
         .toList();
   }
 
@@ -134,6 +145,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
   private static WebhookEvent describeComment(RenderContext context, Comment comment)
       throws IOException {
     Review review = context.reviews().getReview(comment.getReviewNumber());
+    String key = formatKey(comment.getId(), comment.getEdited());
     ObjectNode rendered = new CommentJson(context).renderComment(comment);
     if (comment.getKind() == Comment.Kind.SUMMARY) {
       // Webhooks spell the state in lowercase, unlike the REST API.
@@ -142,6 +154,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
           createAction(comment.hasEdited() ? "edited" : "submitted").set("review", rendered);
       return new WebhookEvent(
           "pull_request_review",
+          key,
           payload.<ObjectNode>set("pull_request", new PullJson(context).renderSummary(review)));
     }
     String changeAction = comment.getDeleted() ? "deleted" : "edited";
@@ -150,11 +163,13 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
     if (comment.getKind() == Comment.Kind.INLINE) {
       return new WebhookEvent(
           "pull_request_review_comment",
+          key,
           payload.<ObjectNode>set("pull_request", new PullJson(context).renderSummary(review)));
     }
     ReviewActivity activity = context.reviews().getActivity(review.getNumber());
     return new WebhookEvent(
         "issue_comment",
+        key,
         payload.<ObjectNode>set("issue", context.links().renderIssue(review, activity)));
   }
 
@@ -176,7 +191,11 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
                 .renderCommit(CommitInfo.from(walk.parseCommit(commitId))));
       }
     }
-    return new WebhookEvent("status", payload);
+    return new WebhookEvent("status", formatKey(status.getId(), status.getCreated()), payload);
+  }
+
+  private static String formatKey(long id, WriteStamp stamp) {
+    return "%d/%s/%d".formatted(id, stamp.getSite(), stamp.getLogicalTime());
   }
 
   private static ObjectNode createReviewerAction(

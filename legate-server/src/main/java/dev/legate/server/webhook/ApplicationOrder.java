@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.EarlyRecords;
-import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
-import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,6 +20,9 @@ import java.util.Optional;
  * queue links the two, and holds the position of the first.
  */
 final class ApplicationOrder {
+  /** The marker of a record that no later log entry may apply. */
+  private static final ByteString NO_POSITION = LocalEntries.encodeCounter(-1);
+
   private final ProjectView project;
   private final String prefix;
   private final Map<String, LocalMutation> mutationsByKey = new LinkedHashMap<>();
@@ -30,9 +32,12 @@ final class ApplicationOrder {
     this.prefix = prefix;
   }
 
-  /** Returns the records that took effect with {@code entry}. Call it in log order. */
-  List<ProjectRecord> listAppliedRecords(LoggedRecord entry) {
-    String key = formatKey(entry.record());
+  /**
+   * Returns the records that took effect with {@code entry} and that {@code processed} lacks. Call
+   * it in log order.
+   */
+  List<ProjectRecord> listAppliedRecords(LoggedRecord entry, VersionVector processed) {
+    String key = getKey(RecordId.of(entry.record()));
     if (findMarker(key).isPresent()) {
       mutationsByKey.put(key, LocalEntries.deleteKey(key));
       return List.of();
@@ -41,9 +46,7 @@ final class ApplicationOrder {
     ByteString position = LocalEntries.encodeCounter(entry.position());
     for (ProjectRecord embedded :
         EarlyRecords.flatten(entry.record()).skip(1).distinct().toList()) {
-      // The marker has this position if an earlier batch ended in the middle of the entry.
-      if (!isLoggedBefore(embedded, entry.position())
-          && findMarker(formatKey(embedded)).orElse(position).equals(position)) {
+      if (!isProcessed(RecordId.of(embedded), processed, entry.position())) {
         putMarker(embedded, position);
         records.add(embedded);
       }
@@ -51,23 +54,26 @@ final class ApplicationOrder {
     return records;
   }
 
+  /** Returns whether the events of {@code id} are done before the entry at {@code nextPosition}. */
+  boolean isProcessed(RecordId id, VersionVector processed, long nextPosition) {
+    // The marker has this position if an earlier batch ended in the middle of the entry.
+    ByteString position = LocalEntries.encodeCounter(nextPosition);
+    return id.isCoveredBy(processed) || !findMarker(getKey(id)).orElse(position).equals(position);
+  }
+
   /** Marks all records that have taken effect, for a queue that starts at the end of the log. */
   void skipAppliedRecords() {
-    ByteString position = LocalEntries.encodeCounter(project.log().state().getPosition());
-    EarlyRecords.listPending(project).forEach(record -> putMarker(record, position));
+    EarlyRecords.listPending(project).forEach(this::skipEarlyRecord);
+  }
+
+  /** Marks {@code record}, which its stream has yet to reach, as done. */
+  void skipEarlyRecord(ProjectRecord record) {
+    putMarker(record, NO_POSITION);
   }
 
   /** Returns the changes of markers, which must commit together with the cursor. */
   Collection<LocalMutation> getMutations() {
     return mutationsByKey.values();
-  }
-
-  private boolean isLoggedBefore(ProjectRecord record, long position) {
-    LogView log = project.log();
-    return VersionVectors.covers(log.getApplied(), record)
-        && log.findIndexEntry(record.getOrigin(), record.getSequence())
-            .map(index -> index.getPosition() < position)
-            .orElse(true);
   }
 
   private Optional<ByteString> findMarker(String key) {
@@ -78,11 +84,13 @@ final class ApplicationOrder {
   }
 
   private void putMarker(ProjectRecord record, ByteString position) {
-    String key = formatKey(record);
+    String key = getKey(RecordId.of(record));
     mutationsByKey.put(key, LocalEntries.putValue(key, position).build());
   }
 
-  private String formatKey(ProjectRecord record) {
-    return prefix + record.getOrigin() + "/" + record.getSequence();
+  private String getKey(RecordId id) {
+    // Markers of format version 2 lack the time.
+    String key = prefix + id.origin() + "/" + id.sequence();
+    return findMarker(key).isPresent() ? key : key + "/" + id.timeMillis();
   }
 }

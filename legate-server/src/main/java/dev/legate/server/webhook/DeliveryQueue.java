@@ -115,10 +115,11 @@ final class DeliveryQueue {
     order.skipAppliedRecords();
     return appendEntries(
         List.of(),
-        getCursor().toBuilder()
+        DeliveryCursor.newBuilder()
+            .setLastDeliveryId(getCursor().getLastDeliveryId())
             .setActivatedAtMillis(activatedAtMillis)
             .setLogPosition(project.log().state().getPosition())
-            .clearEventIndex());
+            .setProcessed(project.log().getApplied()));
   }
 
   Command deleteAll() {

@@ -1,6 +1,7 @@
 package dev.legate.server.webhook;
 
 import static dev.legate.core.RefusedException.requireAccepted;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,14 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns the records behind a hook's cursor into deliveries. */
 final class EventEnqueuer {
-  private static final Logger logger = LoggerFactory.getLogger(EventEnqueuer.class);
-
-  private static final int MAX_RECORDS_PER_BATCH = 256;
 
   private static final int BATCH_BYTES = 512 << 10;
   private static final int MAX_PAYLOAD_BYTES = 3 << 20;
@@ -43,6 +39,7 @@ final class EventEnqueuer {
   private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
   private final Clock clock;
+  private final RecordReader reader;
 
   EventEnqueuer(
       SiteCluster cluster,
@@ -55,13 +52,15 @@ final class EventEnqueuer {
     this.hooks = hooks;
     this.sources = sources;
     this.clock = clock;
+    this.reader = new RecordReader(catalog);
   }
 
   /** Enqueues one batch, and returns whether the cursor moved. */
   boolean enqueueBatch(Project project, Webhook hook) throws IOException {
     try (ProjectHandle handle = cluster.read(project.getId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
-      if (queue.isFull()) {
+      LogView log = handle.view().log();
+      if (queue.isFull() || log.state().getNextSnapshotChunk() > 0) {
         return false;
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
@@ -72,24 +71,20 @@ final class EventEnqueuer {
         }
         cursor
             .setActivatedAtMillis(hook.getActivatedAtMillis())
-            .setLogPosition(findStartPosition(handle.view().log(), project))
+            .setLogPosition(findStartPosition(log, project))
             .clearEventIndex();
       }
-      long trimmedPosition = handle.view().log().state().getTrimmedPosition();
-      if (cursor.getLogPosition() < trimmedPosition) {
-        if (queue.getCursor().getActivatedAtMillis() != 0) {
-          logger.warn(
-              "A hook misses the events of records that this site no longer has: hookId={}, projectId={}",
-              hook.getId(),
-              project.getId());
-        }
-        cursor.setLogPosition(trimmedPosition).clearEventIndex();
+      if (!cursor.hasProcessed()) {
+        cursor
+            .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
+            .setRebuildFromMillis(hook.getActivatedAtMillis());
       }
-      List<DeliveryQueue.Entry> entries = readBatch(project, hook, handle, queue.order(), cursor);
+      Batch batch = new Batch(project, hook, handle, cursor);
+      reader.readBatch(project, handle.view(), queue.order(), cursor, batch);
       if (cursor.build().equals(queue.getCursor())) {
         return false;
       }
-      requireAccepted(cluster.submit(queue.appendEntries(entries, cursor)));
+      requireAccepted(cluster.submit(queue.appendEntries(batch.entries, cursor)));
       return true;
     }
   }
@@ -107,9 +102,18 @@ final class EventEnqueuer {
         actor.getUserId() == 0
             ? payload.at("/repository/owner")
             : json.renderUser(actor.getUserId(), actor.getLogin()));
+    // A site that is restored from a backup derives the same ID again.
+    String identity =
+        "%d/%d/%d/%s/%s"
+            .formatted(
+                hook.getId(),
+                hook.getCreatedAtMillis(),
+                project.getId(),
+                event.name(),
+                event.key());
     Delivery delivery =
         Delivery.newBuilder()
-            .setGuid(UUID.randomUUID().toString())
+            .setGuid(UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString())
             .setEvent(event.name())
             .setAction(payload.path("action").asText())
             .setCreatedAtMillis(clock.millis())
@@ -140,40 +144,42 @@ final class EventEnqueuer {
     return node;
   }
 
-  /** Advances {@code cursor} past the returned entries, which may be in the middle of a record. */
-  private List<DeliveryQueue.Entry> readBatch(
-      Project project,
-      Webhook hook,
-      ProjectHandle handle,
-      ApplicationOrder order,
-      DeliveryCursor.Builder cursor)
-      throws IOException {
-    LogView log = handle.view().log();
-    long lastPosition =
-        Math.min(log.state().getPosition(), cursor.getLogPosition() + MAX_RECORDS_PER_BATCH);
-    List<DeliveryQueue.Entry> entries = new ArrayList<>();
-    int batchBytes = 0;
-    while (cursor.getLogPosition() < lastPosition
-        && order.getMutations().size() < MAX_RECORDS_PER_BATCH) {
+  /** The entries of one command. It may end in the middle of a record. */
+  private final class Batch implements RecordReader.RecordConsumer {
+    private final Project project;
+    private final Webhook hook;
+    private final ProjectHandle handle;
+    private final DeliveryCursor.Builder cursor;
+    private final List<DeliveryQueue.Entry> entries = new ArrayList<>();
+    private int byteCount;
+
+    Batch(Project project, Webhook hook, ProjectHandle handle, DeliveryCursor.Builder cursor) {
+      this.project = project;
+      this.hook = hook;
+      this.handle = handle;
+      this.cursor = cursor;
+    }
+
+    @Override
+    public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) throws IOException {
       int index = -1;
-      for (ProjectRecord record :
-          order.listAppliedRecords(log.find(cursor.getLogPosition() + 1).orElseThrow())) {
+      for (ProjectRecord record : records) {
         for (WebhookEvent event : createEvents(project, hook, handle, record)) {
           if (++index < cursor.getEventIndex() || !isSubscribed(hook, event)) {
             continue;
           }
-          if (batchBytes > BATCH_BYTES) {
+          if (byteCount > BATCH_BYTES) {
             cursor.setEventIndex(index);
-            return entries;
+            return false;
           }
-          DeliveryQueue.Entry entry = createEntry(project, hook, record.getActor(), event);
+          DeliveryQueue.Entry entry =
+              createEntry(project, hook, record.getActor(), rebuilt ? event.markRebuilt() : event);
           entries.add(entry);
-          batchBytes += entry.payload().size();
+          byteCount += entry.payload().size();
         }
       }
-      cursor.setLogPosition(cursor.getLogPosition() + 1).clearEventIndex();
+      return true;
     }
-    return entries;
   }
 
   private static boolean isSubscribed(Webhook hook, WebhookEvent event) {
@@ -195,7 +201,7 @@ final class EventEnqueuer {
 
   /** Returns the position at which a project joined an organization that already had the hook. */
   private static long findStartPosition(LogView log, Project project) {
-    AtomicLong position = new AtomicLong();
+    AtomicLong position = new AtomicLong(log.state().getTrimmedPosition());
     log.scan(
         1,
         logged -> {

@@ -39,24 +39,30 @@ final class RefEvents implements WebhookEvent.Source {
     List<WebhookEvent> events = new ArrayList<>();
     for (Change change : record.getChangesList()) {
       if (change.getSite().hasJoinedWithIndex() && change.getSite().getJoinedWithIndex() == 0) {
-        events.add(new WebhookEvent("repository", Json.object().put("action", "created")));
+        events.add(
+            new WebhookEvent("repository", "created", Json.object().put("action", "created")));
       }
       RefChange ref = change.getRef();
       if (RefNames.isBranch(ref.getName()) || ref.getName().startsWith(RefNames.TAG_PREFIX)) {
+        String key = "%s/%d/%d".formatted(ref.getName(), ref.getVersion(), record.getTimeMillis());
         if (ref.getOldId().isEmpty() || ref.getNewId().isEmpty()) {
-          events.add(describeCreationOrDeletion(project, ref));
+          events.add(describeCreationOrDeletion(project, ref, key));
         }
         events.add(
             new WebhookEvent(
-                "push", () -> renderPush(json.getHtmlUrl(project), project, handle, record, ref)));
+                "push",
+                key,
+                () -> renderPush(json.getHtmlUrl(project), project, handle, record, ref)));
       }
     }
     return events;
   }
 
-  private static WebhookEvent describeCreationOrDeletion(Project project, RefChange ref) {
+  private static WebhookEvent describeCreationOrDeletion(
+      Project project, RefChange ref, String key) {
     return new WebhookEvent(
         ref.getOldId().isEmpty() ? "create" : "delete",
+        key,
         Json.object()
             .put("ref", Repository.shortenRefName(ref.getName()))
             .put("ref_type", RefNames.isBranch(ref.getName()) ? "branch" : "tag")
@@ -94,9 +100,9 @@ final class RefEvents implements WebhookEvent.Source {
           RevWalk walk = new RevWalk(reader)) {
         putCommits(payload, htmlUrl, walk, ref, baseId);
       } catch (MissingObjectException e) {
-        // While the receiver was down, a force push made the commits unreachable and they were
-        // pruned.
-        payload.put("forced", true);
+        // The ref has since been overwritten, and its commits were pruned or left out of a
+        // snapshot.
+        payload.put("forced", !ref.getOldId().isEmpty()).put("truncated", true);
       }
     }
     return payload;

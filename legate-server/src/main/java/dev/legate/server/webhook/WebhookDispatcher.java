@@ -168,11 +168,11 @@ final class WebhookDispatcher implements AutoCloseable {
   }
 
   private boolean hasWork(Project project, ProjectView view) {
-    long position = view.log().state().getPosition();
-    return position > 0
+    return view.log().getApplied().getHeadsCount() > 0
         && hooks.listObservers(project).stream()
             .map(hook -> new DeliveryQueue(view, hook))
-            .anyMatch(queue -> queue.hasPending() || queue.getCursor().getLogPosition() < position);
+            .anyMatch(queue ->
+                queue.hasPending() || !RecordReader.isAtEnd(view.log(), queue.getCursor()));
   }
 
   private Optional<Duration> enqueueEvents(long projectId) throws IOException {
@@ -205,6 +205,8 @@ final class WebhookDispatcher implements AutoCloseable {
     if (entry.isEmpty()) {
       return Optional.empty();
     }
+    // A recovering site would refuse the fetch with which the receiver responds to the event.
+    catalog.requireSiteReadable();
     Delivery result = sender.attemptDelivery(hook.get(), entry.get());
     requireAccepted(cluster.submit(queue.recordAttempt(entry.get().delivery(), result)));
     if (wasFull) {

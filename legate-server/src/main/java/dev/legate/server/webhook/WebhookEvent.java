@@ -9,11 +9,18 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * One event. {@code payload} lacks the {@code repository} and {@code sender} that all events have.
+ * One event.
+ *
+ * @param key identifies the event among those of its project with the same {@code name}
+ * @param payload lacks the {@code repository} and {@code sender} that all events have
  */
-public record WebhookEvent(String name, Payload payload) {
-  public WebhookEvent(String name, ObjectNode payload) {
-    this(name, () -> payload);
+public record WebhookEvent(String name, String key, Payload payload) {
+  public WebhookEvent(String name, String key, ObjectNode payload) {
+    this(name, key, () -> payload);
+  }
+
+  WebhookEvent markRebuilt() {
+    return new WebhookEvent(name, key, () -> payload.render().put("rebuilt", true));
   }
 
   /** Defers the rendering, because one record can have more events than fit in memory. */

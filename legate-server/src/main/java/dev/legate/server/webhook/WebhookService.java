@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -195,7 +196,9 @@ public final class WebhookService {
   public void sendPing(ProjectAccess access, int hookId) throws IOException {
     WebhookEvent ping =
         new WebhookEvent(
-            "ping", Json.object().put("hook_id", hookId).put("zen", "Leases do not expire."));
+            "ping",
+            UUID.randomUUID().toString(),
+            Json.object().put("hook_id", hookId).put("zen", "Leases do not expire."));
     appendEntry(
         access,
         hookId,

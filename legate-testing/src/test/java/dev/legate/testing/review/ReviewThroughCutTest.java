@@ -117,6 +117,40 @@ class ReviewThroughCutTest {
   }
 
   @Test
+  void cancellationIsAcknowledgedOnlyIfItPreventsTheMerge() {
+    int inFlight = openApprovedReview(replica, "in-flight");
+    int unseen = openApprovedReview(primary, "unseen");
+    int ready = openApprovedReview(primary, "ready");
+    String inFlightPath = fixture.formatReviewPath(inFlight, "/auto-merge");
+    fixture.cluster.awaitConvergence();
+
+    fixture.cluster.cutLinkOneWay(primary, replica);
+    ben.put(inFlightPath, null);
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .until(() -> !ben.get("/api/legate/v1/status").findPath("connected").asBoolean());
+    fixture.cluster.cutLinkAndAwaitDetection();
+    int status = ben.send("DELETE", inFlightPath, null).status();
+    ben.put(fixture.formatReviewPath(unseen, "/auto-merge"), null);
+    ben.put(fixture.formatReviewPath(ready, "/auto-merge"), null);
+    primary.api(fixture.ben).delete(fixture.formatReviewPath(unseen, "/auto-merge"));
+    fixture.cluster.healLink();
+
+    awaitMerged(ready);
+    fixture.cluster.awaitConvergence();
+    assertCanceled(unseen);
+    // On a slow machine the cut is detected before the merge is submitted.
+    if (status == 204) {
+      assertCanceled(inFlight);
+    } else {
+      assertThat(status).isEqualTo(503);
+      awaitMerged(inFlight);
+    }
+    assertRefused(
+        ben.send("DELETE", fixture.formatReviewPath(ready, "/auto-merge"), null), 422, "is merged");
+  }
+
+  @Test
   void replicaMergesIntoItsOwnBranchAndUploadsDuplicatesDuringACut() {
     fixture.push(replica, "main:refs/heads/bangalore/integration");
     fixture.git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
@@ -146,6 +180,12 @@ class ReviewThroughCutTest {
     int number = fixture.openReview(site, name, name, "text\n");
     fixture.approveReview(site, fixture.ben, number);
     return number;
+  }
+
+  private void assertCanceled(int number) {
+    JsonNode review = fixture.getReview(number, "");
+    assertThat(review.path("state").asText()).isEqualTo("open");
+    assertThat(review.path("auto_merges")).isEmpty();
   }
 
   private void awaitMerged(int number) {
