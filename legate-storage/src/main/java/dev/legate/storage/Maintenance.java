@@ -34,6 +34,7 @@ final class Maintenance implements AutoCloseable {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
   private static final Duration MIN_DELAY_AFTER_START = Duration.ofMinutes(10);
+  private static final Duration BLOB_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   /** One each for a scrub, a full repack and the short tasks. */
@@ -85,6 +86,12 @@ final class Maintenance implements AutoCloseable {
     var _ =
         executor.scheduleWithFixedDelay(
             () -> tryRun("scrub", this::scrub), delay, interval, TimeUnit.MILLISECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> tryRun("check for blob garbage", resources.database()::adjustBlobCollection),
+            0,
+            BLOB_CHECK_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   Repacker getRepacker() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -137,6 +138,27 @@ public final class Database implements AutoCloseable {
       }
       return memtableCount == 2 || fileCount >= 10 ? Debt.GROWING : Debt.NONE;
     });
+  }
+
+  /**
+   * Lets compactions reclaim blob files while more than half of a family's are garbage, which
+   * bounds both the space and the copying. RocksDB itself would copy the oldest quarter of the
+   * files in every compaction, so that a growing backlog cost quadratic time.
+   */
+  public void adjustBlobCollection() {
+    for (ColumnFamilyHandle family : families) {
+      run(() -> {
+        boolean due =
+            2 * rocks.getLongProperty(family, "rocksdb.live-blob-file-garbage-size")
+                > rocks.getLongProperty(family, "rocksdb.live-blob-file-size");
+        // Setting an option syncs a file.
+        if (due != rocks.getOptions(family).enableBlobGarbageCollection()) {
+          rocks.setOptions(
+              family,
+              MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(due).build());
+        }
+      });
+    }
   }
 
   /** Returns a view in which each read sees the latest write. */

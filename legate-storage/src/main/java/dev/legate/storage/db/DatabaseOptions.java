@@ -92,7 +92,6 @@ final class DatabaseOptions implements AutoCloseable {
         // Large values are pushed objects, which compaction would copy until their early deletion.
         .setEnableBlobFiles(true)
         .setMinBlobSize(MIN_BLOB_BYTES)
-        .setEnableBlobGarbageCollection(true)
         // Each push looks up new object IDs and a new request ID, which are absent.
         .setMemtableWholeKeyFiltering(true)
         // A scan skips the memtables and files that have no key of its table.

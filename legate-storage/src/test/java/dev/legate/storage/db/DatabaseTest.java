@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.MoreCollectors;
+import com.google.common.primitives.Ints;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.KeyValueWriter;
 import dev.legate.core.kv.MemoryStore;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DatabaseTest {
   private static final Keyspace KEYSPACE = new Keyspace(Keyspace.Family.STATE, 1);
+  private static final int LARGE_VALUE_COUNT = 2500;
+  private static final int LARGE_VALUE_BYTES = 100_000;
 
   private final Random random = new Random(1);
 
@@ -77,6 +80,53 @@ class DatabaseTest {
       assertThatThrownBy(database::verifyChecksums).isInstanceOf(UncheckedIOException.class);
       assertThat(database.isCorrupt()).isTrue();
     }
+  }
+
+  @Test
+  void liveLargeValuesAreNotCopied() throws IOException {
+    try (Database database = openDatabase()) {
+      for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
+        putLargeValue(database, index);
+      }
+
+      assertThat(database.countBackgroundBytes())
+          .isLessThan(11L * LARGE_VALUE_COUNT * LARGE_VALUE_BYTES / 10);
+    }
+  }
+
+  @Test
+  void fewLiveValuesDoNotRetainTheFilesOfDeletedOnes() throws IOException {
+    try (Database database = openDatabase();
+        DatabaseBatch batch = database.newBatch()) {
+      for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
+        putLargeValue(database, index);
+        // A file holds about 20 values, so each keeps a live one.
+        if (index % 15 != 0) {
+          batch.newWriter(KEYSPACE).delete(encodeScatteredKey(index - 50));
+          batch.write();
+        }
+      }
+
+      assertThat(database.getProperty("rocksdb.live-blob-file-size"))
+          .isLessThan(LARGE_VALUE_COUNT * LARGE_VALUE_BYTES / 2);
+      for (int index = 10; index < LARGE_VALUE_COUNT; index += 15) {
+        assertThat(database.latest().get(KEYSPACE, encodeScatteredKey(index)))
+            .hasSize(LARGE_VALUE_BYTES);
+      }
+    }
+  }
+
+  private static void putLargeValue(Database database, int index) {
+    try (DatabaseBatch batch = database.newBatch()) {
+      batch.newWriter(KEYSPACE).put(encodeScatteredKey(index), new byte[LARGE_VALUE_BYTES]);
+      batch.write();
+    }
+    database.adjustBlobCollection();
+  }
+
+  /** Files of ascending keys would not overlap, and so never be merged. */
+  private static byte[] encodeScatteredKey(int index) {
+    return Ints.toByteArray(Integer.reverse(index));
   }
 
   private Database openDatabase() throws IOException {
