@@ -15,7 +15,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "node",
     description = "Manage the nodes of a site.",
-    subcommands = {BootstrapCommand.class, ForceRecoveryCommand.class, RecoverAdminCommand.class})
+    subcommands = {
+      BootstrapCommand.class,
+      CreateCacheCommand.class,
+      ForceRecoveryCommand.class,
+      RecoverAdminCommand.class
+    })
 public final class NodeCommand {
   private static final String NODES = "/api/legate/v1/nodes";
   private static final String PROGRESS_HINT =

@@ -1,18 +1,11 @@
 package dev.legate.cli.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.LegateCommand;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.ClusterLayout.Node;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -220,42 +213,27 @@ public final class LocalCluster {
 
   private void recordClassPath(Lifetime lifetime) {
     LocalFiles.deleteRecursively(directory.libraryDirectory());
-    List<String> entries = new ArrayList<>();
-    Splitter splitter = Splitter.on(File.pathSeparator).omitEmptyStrings();
-    for (String entry : splitter.split(System.getProperty("java.class.path"))) {
-      Path path = Path.of(entry).toAbsolutePath();
-      if (lifetime == Lifetime.DETACHED && Files.exists(path)) {
-        Path copy = directory.libraryDirectory().resolve(entries.size() + "-" + path.getFileName());
-        LocalFiles.copyRecursively(path, copy);
-        path = copy;
-      }
-      entries.add(path.toString());
+    NodeRuntime runtime = NodeRuntime.ofCurrentJvm();
+    if (lifetime == Lifetime.DETACHED) {
+      runtime = runtime.copyTo(directory.libraryDirectory());
     }
-    LocalFiles.writeJson(directory.classPathFile(), String.join(File.pathSeparator, entries));
+    LocalFiles.writeJson(directory.classPathFile(), runtime.formatClassPath());
   }
 
   private void startJvm(
       ManagedProcess process, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
-    List<String> commandLine = new ArrayList<>(readDefaultJvmOptions());
-    String classPath = LocalFiles.readJson(directory.classPathFile(), String.class);
-    commandLine.addAll(List.of("-cp", classPath));
+    NodeRuntime runtime =
+        NodeRuntime.parse(LocalFiles.readJson(directory.classPathFile(), String.class));
+    List<String> commandLine = new ArrayList<>(runtime.listJvmOptions());
+    runtime
+        .locateAotCache()
+        .filter(Files::exists)
+        .ifPresent(file -> commandLine.add("-XX:AOTCache=" + file));
     // Later options win, so --class-path among these runs another build.
     commandLine.addAll(jvmOptions);
     commandLine.add(mainClass.getName());
     commandLine.addAll(arguments);
     process.start(commandLine, environmentByNode.getOrDefault(process.getName(), Map.of()));
-  }
-
-  private static List<String> readDefaultJvmOptions() {
-    try {
-      return Resources.readLines(
-              Resources.getResource(LegateCommand.class, "server.options"), UTF_8)
-          .stream()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private boolean isTakingWrites(RestClient client) {

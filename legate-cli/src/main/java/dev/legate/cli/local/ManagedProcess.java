@@ -91,11 +91,10 @@ public final class ManagedProcess {
         Stream.concat(Stream.of("-Djava.io.tmpdir=" + temporaryDirectory), arguments.stream())
             .map(ManagedProcess::quote)
             .collect(joining("\n")));
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     try {
       Files.createDirectory(temporaryDirectory);
       ProcessBuilder builder =
-          new ProcessBuilder(java, "@" + getArgumentFile())
+          new ProcessBuilder(NodeRuntime.JAVA_COMMAND, "@" + getArgumentFile())
               .directory(directory.toFile())
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
@@ -113,7 +112,7 @@ public final class ManagedProcess {
   /** Sends SIGKILL and waits for the exit. */
   public void kill() {
     ProcessHandle handle = findHandle().orElse(null);
-    if (handle != null && handle.destroyForcibly() && !awaitExit(handle)) {
+    if (handle != null && handle.destroyForcibly() && !awaitExit(handle, SHUTDOWN_TIMEOUT)) {
       throw new CommandException("Process %d survived SIGKILL".formatted(handle.pid()));
     }
     // A killed JVM leaves its extracted native libraries behind.
@@ -122,9 +121,13 @@ public final class ManagedProcess {
 
   /** Sends SIGTERM and waits for the exit, resorting to SIGKILL after a timeout. */
   public void stop() {
+    stop(SHUTDOWN_TIMEOUT);
+  }
+
+  void stop(Duration timeout) {
     ProcessHandle handle = findHandle().orElse(null);
     if (handle != null && !isPaused() && handle.destroy()) {
-      awaitExit(handle);
+      awaitExit(handle, timeout);
     }
     kill();
   }
@@ -147,8 +150,8 @@ public final class ManagedProcess {
     return findHandle().orElseThrow(() -> new CommandException(getName() + " is not running"));
   }
 
-  private boolean awaitExit(ProcessHandle handle) {
-    if (!Polling.waitUntil(SHUTDOWN_TIMEOUT, () -> !isRunning())) {
+  private boolean awaitExit(ProcessHandle handle, Duration timeout) {
+    if (!Polling.waitUntil(timeout, () -> !isRunning())) {
       return false;
     }
     // A process loses its arguments before it releases its ports. The wait for that is bounded

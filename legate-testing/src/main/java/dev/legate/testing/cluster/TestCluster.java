@@ -3,7 +3,7 @@ package dev.legate.testing.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
+import dev.legate.cli.local.AotCache;
 import dev.legate.cli.local.ClusterSpec;
 import dev.legate.cli.local.LocalCluster;
 import dev.legate.cli.local.LocalCluster.Lifetime;
@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -43,17 +44,15 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster extends ClusterClient implements AutoCloseable {
   /** Short-lived nodes that share a machine gain nothing from the optimizing compiler. */
   private static final List<String> LOW_OVERHEAD_JVM_OPTIONS =
-      ImmutableList.<String>builder()
-          .add(
-              "-XX:TieredStopAtLevel=1",
-              "-XX:ReservedCodeCacheSize=240m",
-              "-XX:+UseSerialGC",
-              "-XX:MaxTenuringThreshold=15",
-              "-Xmn96m")
-          .addAll(ClassArchive.listJvmOptions())
-          .build();
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=240m",
+          "-XX:+UseSerialGC",
+          "-XX:MaxTenuringThreshold=15",
+          "-Xmn96m");
 
   private static @Nullable TestCluster sharedCluster;
+  private static boolean isAotCachePrepared;
 
   private final LocalCluster local;
   private final Map<String, DiskFaultInjector> injectorByNode = new HashMap<>();
@@ -224,6 +223,20 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Does what {@code legate node create-cache} does, if Maven has packaged the modules. */
+  private static synchronized void prepareAotCache() {
+    Optional<AotCache> cache = AotCache.forCurrentJvm();
+    if (isAotCachePrepared || cache.isEmpty()) {
+      return;
+    }
+    try {
+      cache.get().createIfStale();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    isAotCachePrepared = true;
+  }
+
   private void enableDiskFaults() {
     Path library = DiskFaultInjector.compileLibrary(local.getDirectory().root());
     for (TestNode node : nodes()) {
@@ -339,6 +352,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     /** Returns once every site takes writes. Pauses the shared cluster until its next use. */
     public TestCluster start() {
       pauseSharedCluster();
+      prepareAotCache();
       ClusterSpec spec =
           new ClusterSpec(
               sites,
@@ -356,12 +370,6 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
         }
         cluster.local.updateNetwork(_ -> conditions);
         cluster.local.start(Lifetime.ATTACHED);
-        if (!jvmTuning.isEmpty()) {
-          cluster
-              .process(cluster.primary().node(0))
-              .findHandle()
-              .ifPresent(ClassArchive::createFrom);
-        }
         return cluster;
       } catch (RuntimeException e) {
         cluster.close();
