@@ -51,7 +51,8 @@ final class CommandHandlers {
           ReviewNumbers.reserve(
               context,
               command.getReserveNumbers().getSite(),
-              command.getReserveNumbers().getCount());
+              command.getReserveNumbers().getCount(),
+              command.getReserveNumbers().getIncarnation());
       case SKIP_NUMBERS_THROUGH ->
           ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
       case RETIRE_SITE -> Retirement.retire(context, command.getRetireSite());

@@ -91,7 +91,10 @@ public final class ShardStateMachine {
       }
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
       case PRUNE_OBJECTS -> log.advancePruneEpoch(command.getPruneObjects());
-      case LOCAL_WRITE -> LocalView.write(tables, command.getLocalWrite());
+      case LOCAL_WRITE -> {
+        requireCurrentAttempt(tables, command);
+        LocalView.write(tables, command.getLocalWrite());
+      }
       case INSTALL_SNAPSHOT ->
           ProjectSnapshots.install(
               buffer, site, command.getProjectId(), command.getInstallSnapshot());
@@ -116,6 +119,7 @@ public final class ShardStateMachine {
     if (earlierResult.isPresent()) {
       return new Outcome(earlierResult.get(), List.of(), false);
     }
+    requireCurrentAttempt(tables, command);
     requireCurrentPruneEpoch(log, command.getObjects());
     return runHandler(tables, command, CommandHandlers::handle);
   }
@@ -171,6 +175,10 @@ public final class ShardStateMachine {
     CommandContext context = new CommandContext(tables, site, shardId, command);
     handler.accept(context);
     return context.commit();
+  }
+
+  private void requireCurrentAttempt(MutableTables tables, Command command) {
+    new Attempts(new ProjectView(tables, site)).requireNotSuperseded(command.getAttemptId());
   }
 
   private static void requireCurrentPruneEpoch(LogView log, ObjectPayload payload) {

@@ -73,12 +73,25 @@ public final class ReviewNumbers {
         .build();
   }
 
-  /** Tops a replica's reserve up to {@code count}, and replaces a missing overflow block. */
-  public static void reserve(CommandContext context, String siteName, int count) {
+  /** Returns the site's latest known incarnation with its blocks. New blocks go to it. */
+  public static SiteState getLatestIncarnation(SiteState site) {
+    return site.getSuccessorsCount() == 0 ? site : site.getSuccessorsList().getLast();
+  }
+
+  /**
+   * Tops a replica's reserve up to {@code count}, and replaces a missing overflow block.
+   *
+   * @param minIncarnation may be one that the replica has yet to adopt in this project
+   */
+  public static void reserve(
+      CommandContext context, String siteName, int count, int minIncarnation) {
     context.requirePrimary(SUBJECT);
-    SiteState site = context.requireSite(siteName);
+    SiteState site = getLatestIncarnation(context.requireSite(siteName));
     if (siteName.equals(context.site())) {
       return;
+    }
+    if (minIncarnation > site.getIncarnation()) {
+      site = SiteState.newBuilder().setName(siteName).setIncarnation(minIncarnation).build();
     }
     int start = context.view().state().getNumberCursor().getNextNumber();
     int missingCount = Math.min(count - countReserved(site), OVERFLOW_OFFSET - start % SPAN_SIZE);
@@ -86,6 +99,20 @@ public final class ReviewNumbers {
       emit(context, site, NumberChange.newBuilder().setGranted(createRange(start, missingCount)));
     }
     grantOverflowIfMissing(context, site);
+  }
+
+  /** Replaces the site's blocks with those that were granted to its new incarnation in advance. */
+  public static void activateBlocks(SiteState.Builder site) {
+    List<SiteState> successors = List.copyOf(site.getSuccessorsList());
+    // The lost incarnation may have used any number in its blocks.
+    site.clearReservedNumbers().clearOverflowNumbers().clearSuccessors();
+    for (SiteState successor : successors) {
+      if (successor.getIncarnation() == site.getIncarnation()) {
+        site.mergeFrom(successor);
+      } else if (successor.getIncarnation() > site.getIncarnation()) {
+        site.addSuccessors(successor);
+      }
+    }
   }
 
   public static void skipThrough(CommandContext context, int number) {
@@ -102,7 +129,7 @@ public final class ReviewNumbers {
           NumberChange.newBuilder().setSkippedThrough(number));
       for (SiteState site : context.view().state().getSitesList()) {
         if (!site.getRetired()) {
-          reserve(context, site.getName(), MINIMUM_RESERVE);
+          reserve(context, site.getName(), MINIMUM_RESERVE, site.getIncarnation());
         }
       }
     }
@@ -172,7 +199,11 @@ public final class ReviewNumbers {
                 .getNumberCursorBuilder()
                 .setSkippedThrough(number)
                 .setNextNumber(Math.max(cursor.getNextNumber(), number + 1));
-            state.getSitesBuilderList().forEach(site -> dropReservedThrough(site, number));
+            for (SiteState.Builder site : state.getSitesBuilderList()) {
+              dropReservedThrough(site, number);
+              site.getSuccessorsBuilderList()
+                  .forEach(successor -> dropReservedThrough(successor, number));
+            }
           });
       case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of number change");
     }
@@ -195,8 +226,18 @@ public final class ReviewNumbers {
           // A restore discards the site's blocks, whether it is applied before or after this grant.
           if (site.getIncarnation() == change.getSiteIncarnation()) {
             addBlock.accept(site);
+          } else if (site.getIncarnation() < change.getSiteIncarnation()) {
+            addBlock.accept(getOrAddSuccessor(site, change.getSiteIncarnation()));
           }
         });
+  }
+
+  private static SiteState.Builder getOrAddSuccessor(SiteState.Builder site, int incarnation) {
+    return site.getSuccessorsBuilderList().stream()
+        .filter(successor -> successor.getIncarnation() == incarnation)
+        .findFirst()
+        .orElseGet(
+            () -> site.addSuccessorsBuilder().setName(site.getName()).setIncarnation(incarnation));
   }
 
   private static void applyConsumption(ChangeContext context, int number) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LocalMutation;
@@ -76,7 +77,7 @@ public final class ActivityAnalysis {
     for (SiteState site : view.state().getSitesList()) {
       if (!site.getRetired() && !site.getName().equals(view.site())) {
         policy
-            .planRefill(site, getRate(site.getName()))
+            .planRefill(ReviewNumbers.getLatestIncarnation(site), getRate(site.getName()))
             .ifPresent(count ->
                 refills.add(
                     ReserveNumbers.newBuilder().setSite(site.getName()).setCount(count).build()));

@@ -1,9 +1,12 @@
 package dev.legate.core.policy;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.ReviewRate;
 import dev.legate.core.proto.SiteState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -47,6 +50,26 @@ public record NumberReservations(int fixedBlockSize) {
         .setCountInHour(count)
         .setPeakPerHour(Math.max(updated.getPeakPerHour(), slidingCount))
         .build();
+  }
+
+  /** Returns the grant that a new {@code incarnation} of {@code replica} still needs, if any. */
+  public Optional<ReserveNumbers> planRestore(ProjectView view, String replica, int incarnation) {
+    SiteState granted =
+        view.findSite(replica)
+            .map(ReviewNumbers::getLatestIncarnation)
+            .filter(site -> site.getIncarnation() >= incarnation)
+            .orElse(SiteState.getDefaultInstance());
+    ReviewRate rate =
+        ActivityAnalysis.readActivity(view)
+            .getReviewRatesBySiteOrDefault(replica, ReviewRate.getDefaultInstance());
+    return planRefill(granted, rate).stream()
+        .mapToObj(count ->
+            ReserveNumbers.newBuilder()
+                .setSite(replica)
+                .setCount(count)
+                .setIncarnation(incarnation)
+                .build())
+        .findFirst();
   }
 
   /** Returns the count to top the reserve of {@code site} up to, or empty if it has enough. */

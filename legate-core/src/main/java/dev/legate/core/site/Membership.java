@@ -20,6 +20,7 @@ import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import java.util.Optional;
 
 /** The sites of a project: joining, incarnations and closing. */
 public final class Membership {
@@ -33,7 +34,7 @@ public final class Membership {
     if (!join.getSites(0).equals(context.site())) {
       throw RefusedException.forOtherOwner("project creation", join.getSites(0));
     }
-    join(context, context.site(), 0);
+    join(context, context.site(), /* index= */ 0, /* incarnation= */ 0);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
     }
@@ -47,8 +48,15 @@ public final class Membership {
     }
     for (int index = 0; index < join.getSitesCount(); index++) {
       String site = join.getSites(index);
-      if (!site.isEmpty() && context.view().findSite(site).isEmpty()) {
-        join(context, site, index);
+      int incarnation = join.getIncarnationsOrDefault(site, 0);
+      Optional<SiteState> member = context.view().findSite(site);
+      if (!site.isEmpty() && member.isEmpty()) {
+        join(context, site, index, incarnation);
+      } else if (context.view().projectId() != ProjectView.CATALOG_ID
+          && member
+              .filter(state -> !state.getRetired() && state.getIncarnation() < incarnation)
+              .isPresent()) {
+        ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
       }
     }
   }
@@ -112,7 +120,12 @@ public final class Membership {
       case CLOSED -> context.updateSite(name, site -> site.setClosed(change.getClosed()));
       case RETIRED ->
           context.updateSite(
-              name, site -> site.setRetired(true).clearReservedNumbers().clearOverflowNumbers());
+              name,
+              site ->
+                  site.setRetired(true)
+                      .clearReservedNumbers()
+                      .clearOverflowNumbers()
+                      .clearSuccessors());
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
       case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of site change");
@@ -130,10 +143,8 @@ public final class Membership {
         incarnation,
         name,
         ReviewNumbers.MAX_INCARNATION);
-    // The lost incarnation may have used any number in its blocks.
     context.updateSite(
-        name,
-        site -> site.setIncarnation(incarnation).clearReservedNumbers().clearOverflowNumbers());
+        name, site -> ReviewNumbers.activateBlocks(site.setIncarnation(incarnation)));
     if (name.equals(context.view().state().getPrimary())) {
       context.updateState(state ->
           state.setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), incarnation)));
@@ -141,13 +152,13 @@ public final class Membership {
   }
 
   /** Adds a site with what it needs to work through a cut: its scope and review numbers. */
-  private static void join(CommandContext context, String site, int index) {
+  private static void join(CommandContext context, String site, int index, int incarnation) {
     emit(context, site, SiteChange.newBuilder().setJoinedWithIndex(index));
     ProjectView view = context.view();
     if (view.projectId() == ProjectView.CATALOG_ID) {
       return;
     }
-    ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE);
+    ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
     String scope = Scopes.ofSite(site);
     if (Scopes.isSiteScope(view, scope)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {

@@ -107,6 +107,15 @@ public final class LogView {
     return findRecord(requestId).map(ProjectRecord::getResult);
   }
 
+  /** Returns whether a record whose request ID starts with {@code requestIdPrefix} matches. */
+  public boolean hasRecord(String requestIdPrefix, Predicate<ProjectRecord> predicate) {
+    return tables.list(POSITIONS_BY_REQUEST_ID, Key.ofPrefix(requestIdPrefix)).stream()
+        .flatMap(position -> find(position).stream())
+        .flatMap(logged -> EarlyRecords.flatten(logged.record()))
+        .filter(record -> record.getRequestId().startsWith(requestIdPrefix))
+        .anyMatch(predicate);
+  }
+
   /** Returns the record that was written under {@code requestId}, at any site. */
   public Optional<ProjectRecord> findRecord(String requestId) {
     return requestId.isEmpty()

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,40 @@ class ReviewNumbersTest extends TwoSiteFixture {
     frankfurt.deliverTo(bangalore);
 
     assertThat(bangalore.openReview()).isEqualTo(31);
+  }
+
+  @Test
+  void activatesBlocksGrantedBeforeTheBacklogOfEarlierIncarnationsArrives() {
+    List<Integer> numbers = new ArrayList<>(List.of(bangalore.openReview()));
+    for (int incarnation = 1; incarnation <= 2; incarnation++) {
+      Command.Builder reserve = buildReserve(5);
+      reserve.getReserveNumbersBuilder().setIncarnation(incarnation);
+      frankfurt.accept(reserve);
+      frankfurt.deliverTo(bangalore);
+      bangalore.incarnation = incarnation;
+      numbers.add(bangalore.openReview());
+    }
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(numbers).containsExactly(1, 21, 26);
+    assertThat(frankfurt.view().findSite("bangalore"))
+        .isEqualTo(bangalore.view().findSite("bangalore"));
+  }
+
+  @Test
+  void skipsImportedNumbersInBlocksOfFutureIncarnation() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setJoinSites(
+                JoinSites.newBuilder()
+                    .addSites("frankfurt")
+                    .addSites("bangalore")
+                    .putIncarnations("bangalore", 1)));
+    frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(500));
+    frankfurt.deliverTo(bangalore);
+    bangalore.incarnation = 1;
+
+    assertThat(bangalore.openReview()).isEqualTo(501);
   }
 
   @Test

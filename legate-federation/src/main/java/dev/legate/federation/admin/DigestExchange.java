@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
+import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
@@ -89,29 +90,36 @@ public final class DigestExchange {
 
   /** Exchanges the digests of at most {@link #PROJECTS_PER_PAGE} projects. */
   List<DigestPair> compare(String peer, List<Long> projectIds, boolean scanRefs) {
-    return exchange(peer, projectIds, scanRefs, false);
+    return exchange(peer, projectIds, DigestRequest.newBuilder().setScanRefs(scanRefs).build());
   }
 
-  /** Like {@link #compare}, and makes the peer send every record that this site lacks. */
+  /**
+   * Like {@link #compare}, and makes the peer send every record that this site lacks. The primary's
+   * digests include a grant of number blocks to this site's incarnation.
+   */
   @CanIgnoreReturnValue
   List<DigestPair> requestLostRecords(String peer, List<Long> projectIds) {
-    return exchange(peer, projectIds, false, true);
+    return exchange(
+        peer,
+        projectIds,
+        DigestRequest.newBuilder()
+            .setRewind(true)
+            .setNewIncarnation(site.getIncarnation(site.name()))
+            .build());
   }
 
-  private List<DigestPair> exchange(
-      String peer, List<Long> projectIds, boolean scanRefs, boolean rewind) {
-    DigestRequest.Builder request = DigestRequest.newBuilder().setScanRefs(scanRefs);
+  private List<DigestPair> exchange(String peer, List<Long> projectIds, DigestRequest peerOptions) {
+    DigestRequest.Builder request =
+        DigestRequest.newBuilder().setScanRefs(peerOptions.getScanRefs());
     projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
     List<ProjectDigest> sent = digestProjects(request.build()).getDigestsList();
     List<ProjectDigest> remote =
         transport
             .openRoute(peer, CATALOG_ID)
-            .sendBulk(
-                EXCHANGE, request.clearDigests().addAllDigests(sent).setRewind(rewind).build())
+            .sendBulk(EXCHANGE, peerOptions.toBuilder().addAllDigests(sent).build())
             .getDigestsList();
     List<ProjectDigest> local =
-        digestProjects(
-                request.setPeer(peer).clearRewind().clearDigests().addAllDigests(remote).build())
+        digestProjects(request.setPeer(peer).clearDigests().addAllDigests(remote).build())
             .getDigestsList();
     return Streams.zip(local.stream(), remote.stream(), DigestPair::new).toList();
   }
@@ -144,6 +152,9 @@ public final class DigestExchange {
         .forEach((shardId, peerDigests) -> {
           if (!request.getPeer().isEmpty()) {
             checkPeerDigests(shardId, request, peerDigests);
+          }
+          if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
+            grantNumbers(shardId, request, peerDigests);
           }
           try (ShardHandle shard = site.cluster().readShard(shardId)) {
             for (ProjectDigest digest : peerDigests) {
@@ -182,6 +193,27 @@ public final class DigestExchange {
     if (!commands.isEmpty()) {
       site.cluster().submitAll(commands);
     }
+  }
+
+  /** Lets a restored replica open reviews through a cut from the moment that it has recovered. */
+  private void grantNumbers(int shardId, DigestRequest request, List<ProjectDigest> peerDigests) {
+    // A recovering primary may still lack records of the replica that a third site holds.
+    site.requireWritable();
+    NumberReservations policy = new NumberReservations(site.config().fixedNumberBlock());
+    List<Command> commands = new ArrayList<>();
+    try (ShardHandle shard = site.cluster().readShard(shardId)) {
+      for (ProjectDigest digest : peerDigests) {
+        ProjectView view = shard.project(digest.getProjectId());
+        if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
+          policy
+              .planRestore(view, request.getPeer(), request.getNewIncarnation())
+              .ifPresent(reserve ->
+                  commands.add(
+                      site.newCommand(view.projectId()).setReserveNumbers(reserve).build()));
+        }
+      }
+    }
+    site.evaluateAll(commands);
   }
 
   private ListMultimap<Integer, ProjectDigest> groupByShard(DigestRequest request) {

@@ -11,7 +11,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
@@ -158,7 +157,7 @@ public final class SiteRecovery {
     }
     List<Long> projectIds = digests.streamProjectIds(-1).boxed().toList();
     recoverProjects(listRequiredPeers(), projectIds);
-    // Discards the number blocks now, so that the primary grants new ones before the first review.
+    // Replaces a replica's number blocks with those that arrived among the recovered records.
     submitToAll(projectIds, command -> command.setAdoptIncarnation(true));
     for (String peer : site.topology().listPeers()) {
       if (isAbandoned(peer)) {
@@ -264,14 +263,8 @@ public final class SiteRecovery {
 
   private void submitToAll(List<Long> projectIds, UnaryOperator<Command.Builder> setKind) {
     for (List<Long> page : Lists.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)) {
-      List<Command> commands =
-          page.stream().map(id -> setKind.apply(site.newCommand(id)).build()).toList();
-      for (CommandResult result : site.cluster().submitAll(commands)) {
-        Code code = result.getRefusal().getCode();
-        if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
-          throw new RefusedException(result.getRefusal());
-        }
-      }
+      site.evaluateAll(
+          page.stream().map(id -> setKind.apply(site.newCommand(id)).build()).toList());
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
@@ -194,6 +195,16 @@ public final class LocalSite {
 
   public static LocalMutation.Builder put(String key, Message value) {
     return LocalMutation.newBuilder().setKey(key).setValue(value.toByteString());
+  }
+
+  /** Submits {@code commands}, and throws only a refusal that a retry can overcome. */
+  public void evaluateAll(List<Command> commands) {
+    for (CommandResult result : cluster.submitAll(commands)) {
+      Code code = result.getRefusal().getCode();
+      if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
+        throw new RefusedException(result.getRefusal());
+      }
+    }
   }
 
   /** Commits site-local mutations atomically, or throws the refusal. */

@@ -58,11 +58,15 @@ final class Acknowledgements {
     }
   }
 
-  private static Command createCommand(StreamKey key, VersionVector applied, boolean rewind) {
+  private Command createCommand(StreamKey key, VersionVector applied, boolean rewind) {
     return Command.newBuilder()
         .setProjectId(key.projectId())
         .setAcknowledge(
-            Acknowledge.newBuilder().setPeer(key.peer()).setApplied(applied).setRewind(rewind))
+            Acknowledge.newBuilder()
+                .setPeer(key.peer())
+                .setApplied(applied)
+                .setRewind(rewind)
+                .setRecovering(site.isRecovering()))
         .build();
   }
 }

@@ -260,8 +260,9 @@ public final class StreamScheduler implements RecordListener {
     Duration retryDelay = MIN_RETRY_DELAY;
     for (int attempt = 1; active.getAsBoolean(); attempt++) {
       try {
-        if (site.isRecovering()) {
-          // Until the recovery ends, a peer's acknowledgement would look like a rollback.
+        if (site.topology().isPrimary() && site.isRecovering()) {
+          // Its projects may be incomplete. A recovering replica does send, because a primary that
+          // was restored at the same time must recover first.
           Tasks.sleep(SCAN_INTERVAL);
           continue;
         }

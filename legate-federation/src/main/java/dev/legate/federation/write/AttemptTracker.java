@@ -1,35 +1,37 @@
 package dev.legate.federation.write;
 
-import com.google.protobuf.Int64Value;
-import dev.legate.core.Messages;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.Attempts;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.RepeatableIds;
 import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.site.LocalSite;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
  * Keeps a repeated request from being refused while an earlier attempt may still take effect at
  * another site. The caller stores each attempt before it sends it, and deletes it once answered.
+ * The callee stores the attempts that a repeat supersedes before it evaluates the repeat, so each
+ * of them either precedes the repeat in the log or is refused by the state machine.
  */
 public final class AttemptTracker {
-  /** At the caller, followed by the request ID and the attempt ID. */
-  private static final String UNANSWERED_PREFIX = "federation/attempts/unanswered/";
+  /** The attempt of another site whose handler the current thread runs. */
+  private static final ScopedValue<Attempt> SERVED_ATTEMPT = ScopedValue.newInstance();
 
-  /** At the callee, followed by the attempt ID. */
-  private static final String SUPERSEDED_PREFIX = "federation/attempts/superseded/";
-
-  /** Bounds the entries of requests that no client repeats. */
-  private static final Duration RETENTION = Duration.ofDays(30);
+  /** Precedes the peer in an attempt ID. IDs of format version 2 name no peer. */
+  private static final String PEER_SEPARATOR = "@";
 
   private final LocalSite site;
 
@@ -42,22 +44,38 @@ public final class AttemptTracker {
     if (!RepeatableIds.isRepeatable(requestId)) {
       return;
     }
-    Function<ProjectView, List<String>> query = view -> listUnanswered(view, requestId);
+    Function<ProjectView, Boolean> query =
+        view ->
+            !new Attempts(view).listUnanswered(requestId).isEmpty()
+                || view.log().findResult(requestId).isPresent();
     // A linearizable read would wait for an unavailable shard a second time.
-    List<String> attemptIds =
+    boolean mayTakeEffect =
         refusal.getCode() == Code.UNAVAILABLE
             ? site.readStale(projectId, query)
             : site.read(projectId, query);
-    if (!attemptIds.isEmpty()) {
+    if (mayTakeEffect) {
       throw new OutcomeUnknownException(
           "an earlier attempt of this request may still take effect: " + refusal.getMessage());
     }
   }
 
-  Attempt beginAttempt(long projectId, String requestId) {
-    String attemptId = UUID.randomUUID().toString();
-    List<String> earlierIds = site.read(projectId, view -> listUnanswered(view, requestId));
-    putEntries(projectId, UNANSWERED_PREFIX, List.of(requestId + " " + attemptId));
+  /**
+   * Stores a new attempt that goes to {@code peer}.
+   *
+   * @param parentId the attempt that the new one passes on, or empty. Refuses if it is superseded.
+   */
+  Attempt beginAttempt(long projectId, String requestId, String peer, String parentId) {
+    String attemptId = UUID.randomUUID() + PEER_SEPARATOR + peer;
+    // A peer cannot stop an attempt that went to another one.
+    List<String> earlierIds =
+        site.read(projectId, view -> new Attempts(view).listUnanswered(requestId)).stream()
+            .filter(id -> id.endsWith(PEER_SEPARATOR + peer) || !id.contains(PEER_SEPARATOR))
+            .toList();
+    LocalWrite start =
+        site.readStale(
+            projectId,
+            view -> new Attempts(view).planStart(requestId, attemptId, site.clock().millis()));
+    commitWrite(projectId, start, parentId);
     return Attempt.newBuilder()
         .setRequestId(requestId)
         .setId(attemptId)
@@ -67,53 +85,56 @@ public final class AttemptTracker {
 
   /** Deletes the attempt, and with {@code answered} also the attempts that it superseded. */
   void endAttempt(long projectId, Attempt attempt, boolean answered) {
-    Stream<String> supersededIds =
-        answered ? attempt.getSupersededIdsList().stream() : Stream.empty();
-    site.writeLocal(
-        projectId,
-        Stream.concat(Stream.of(attempt.getId()), supersededIds)
-            .map(id -> LocalMutation.newBuilder().setKey(formatPrefix(attempt.getRequestId()) + id))
-            .toArray(LocalMutation.Builder[]::new));
-  }
-
-  /** At the callee: refuses a superseded attempt, which a cut may have held back for hours. */
-  void admitAttempt(long projectId, Attempt attempt) {
-    if (attempt.getSupersededIdsCount() > 0) {
-      putEntries(projectId, SUPERSEDED_PREFIX, attempt.getSupersededIdsList());
+    List<String> attemptIds = new ArrayList<>(List.of(attempt.getId()));
+    if (answered) {
+      attemptIds.addAll(attempt.getSupersededIdsList());
     }
-    if (!attempt.getId().isEmpty()
-        && site.read(
-            projectId,
-            view -> view.local().find(SUPERSEDED_PREFIX + attempt.getId()).isPresent())) {
-      throw new RefusedException(Code.UNAVAILABLE, "a repeat has superseded this request");
+    commitWrite(
+        projectId, Attempts.planEnd(attempt.getRequestId(), attemptIds), /* attemptId= */ "");
+  }
+
+  /**
+   * At the callee: supersedes the earlier attempts, and runs {@code handler} as {@code attempt}.
+   */
+  <T> T serveAttempt(long projectId, Attempt attempt, Supplier<T> handler) {
+    if (attempt.getId().isEmpty()) {
+      return handler.get();
+    }
+    LocalWrite supersession;
+    try (ProjectHandle project = site.cluster().readStale(projectId)) {
+      Attempts attempts = new Attempts(project.view());
+      // The state machine decides. This only saves the handler's preparations, such as a recall.
+      attempts.requireNotSuperseded(attempt.getId());
+      supersession =
+          attempts.planSupersession(attempt.getSupersededIdsList(), site.clock().millis());
+    }
+    if (supersession.getMutationsCount() > 0) {
+      commitWrite(projectId, supersession, attempt.getId());
+    }
+    try {
+      return ScopedValue.where(SERVED_ATTEMPT, attempt).call(handler::get);
+    } catch (RefusedException e) {
+      // The primary may have relayed an earlier attempt to a third site.
+      requireAnswered(projectId, attempt.getRequestId(), e.getRefusal());
+      throw e;
     }
   }
 
-  /** Also deletes the project's expired entries under {@code prefix}. */
-  private void putEntries(long projectId, String prefix, List<String> names) {
-    long nowMillis = site.clock().millis();
-    Stream<LocalMutation.Builder> deletions =
-        site.readStale(projectId, view -> view.local().list(prefix)).entrySet().stream()
-            .filter(entry ->
-                Messages.parse(Int64Value.parser(), entry.getValue()).getValue()
-                    < nowMillis - RETENTION.toMillis())
-            .map(entry -> LocalMutation.newBuilder().setKey(entry.getKey()));
-    site.writeLocal(
-        projectId,
-        Stream.concat(
-                deletions,
-                names.stream().map(name -> LocalSite.put(prefix + name, Int64Value.of(nowMillis))))
-            .toArray(LocalMutation.Builder[]::new));
+  /** Sets the attempt ID if {@code command} belongs to the attempt that this thread serves. */
+  static void stampAttempt(Command.Builder command) {
+    if (SERVED_ATTEMPT.isBound()
+        && SERVED_ATTEMPT.get().getRequestId().equals(command.getRequestId())) {
+      command.setAttemptId(SERVED_ATTEMPT.get().getId());
+    }
   }
 
-  private static List<String> listUnanswered(ProjectView view, String requestId) {
-    String prefix = formatPrefix(requestId);
-    return view.local().list(prefix).keySet().stream()
-        .map(key -> key.substring(prefix.length()))
-        .toList();
-  }
-
-  private static String formatPrefix(String requestId) {
-    return UNANSWERED_PREFIX + requestId + " ";
+  private void commitWrite(long projectId, LocalWrite write, String attemptId) {
+    Command command =
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setAttemptId(attemptId)
+            .setLocalWrite(write)
+            .build();
+    requireAccepted(site.cluster().submit(command));
   }
 }

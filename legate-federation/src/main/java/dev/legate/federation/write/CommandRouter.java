@@ -75,6 +75,7 @@ public final class CommandRouter {
       if (command.getRequestId().isEmpty()) {
         stamped.setRequestId(UUID.randomUUID().toString());
       }
+      AttemptTracker.stampAttempt(stamped);
       site.cluster().replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
@@ -187,15 +188,22 @@ public final class CommandRouter {
         .build();
   }
 
-  /** A restore voids the site's blocks, and the primary replaces them only a moment later. */
+  /** Requests a block at once, instead of waiting for the refill in the background. */
   private boolean tryReserveNumbers(long projectId) {
     ReserveNumbers.Builder reserve =
-        ReserveNumbers.newBuilder().setSite(site.name()).setCount(ReviewNumbers.MINIMUM_RESERVE);
+        ReserveNumbers.newBuilder()
+            .setSite(site.name())
+            .setCount(ReviewNumbers.MINIMUM_RESERVE)
+            .setIncarnation(site.getIncarnation(site.name()));
     runPreparation(() ->
         execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
     return site.read(
         projectId,
-        view -> view.findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent());
+        view ->
+            view.findSite(site.name())
+                .map(ReviewNumbers::getLatestIncarnation)
+                .filter(ReviewNumbers::hasNumbers)
+                .isPresent());
   }
 
   private void acquireScopes(long projectId, List<String> scopes) {

@@ -40,11 +40,11 @@ final class Forwarder {
   CommandResult forward(Command command, String owner) {
     String peer = site.topology().getNextHop(owner);
     long projectId = command.getProjectId();
-    Command.Builder forwarded = command.toBuilder();
+    Command.Builder forwarded = command.toBuilder().clearAttemptId();
     if (!command.hasForwarding()) {
       forwarded.setForwarding(Forwarding.newBuilder().setSite(site.name()));
     }
-    OutgoingCall call = calls.openCall(peer, projectId);
+    OutgoingCall call = calls.openCall(peer, projectId, command.getAttemptId());
     List<String> subjects = listSubjects(command);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       CallResponse response =

@@ -49,6 +49,10 @@ final class OutgoingCall {
   private final AttemptTracker attempts;
   private final String callee;
   private final long projectId;
+
+  /** The attempt that this call passes on, or empty. */
+  private final String parentAttemptId;
+
   private BooleanSupplier connected = () -> false;
   private Deadline progressDeadline;
   private long missingRecordCount = Long.MAX_VALUE;
@@ -66,7 +70,8 @@ final class OutgoingCall {
       ProjectWatcher watcher,
       AttemptTracker attempts,
       String callee,
-      long projectId) {
+      long projectId,
+      String parentAttemptId) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
@@ -75,6 +80,7 @@ final class OutgoingCall {
     this.attempts = attempts;
     this.callee = callee;
     this.projectId = projectId;
+    this.parentAttemptId = parentAttemptId;
     this.progressDeadline = Deadline.after(site.config().progressTimeout());
   }
 
@@ -133,7 +139,9 @@ final class OutgoingCall {
       return request;
     }
     if (attempt == null) {
-      attempt = attempts.beginAttempt(projectId, requestId);
+      attempt =
+          attempts.beginAttempt(
+              projectId, requestId, site.topology().getNextHop(callee), parentAttemptId);
     }
     return request.toBuilder().setAttempt(attempt).build();
   }

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Keeps every project's list of sites equal to the catalog's. The two are in different shards, so a
  * durable cursor walks the projects in the order of their IDs: it completes a creation that a crash
- * interrupted, and starts over when a site joins or is retired.
+ * interrupted, and starts over when a site joins, is restored or is retired.
  */
 public final class ProjectInitializer {
   private static final SiteMethod<Empty, Empty> INITIALIZE =
@@ -59,7 +59,7 @@ public final class ProjectInitializer {
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */
   public long countOutdatedProjects() {
     Topology topology = site.loadTopology();
-    return topology.isPrimary() ? streamOutdatedProjects(topology.toJoinSites()).count() : 0;
+    return topology.isPrimary() ? streamOutdatedProjects(createJoinSites(topology)).count() : 0;
   }
 
   @CanIgnoreReturnValue
@@ -70,7 +70,7 @@ public final class ProjectInitializer {
         && (site.catalog().findProject(projectId).isEmpty() || site.isDeleted(projectId))) {
       throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
     }
-    JoinSites sites = site.loadTopology().toJoinSites();
+    JoinSites sites = createJoinSites(site.loadTopology());
     requireAccepted(site.cluster().submit(site.newCommand(projectId).setJoinSites(sites).build()));
     return Empty.getDefaultInstance();
   }
@@ -83,13 +83,15 @@ public final class ProjectInitializer {
       initializeAtPrimary(CATALOG_ID);
     }
     Topology topology = site.loadTopology();
-    List<Project> projects =
-        streamOutdatedProjects(topology.toJoinSites()).limit(PROJECTS_PER_BATCH).toList();
+    JoinSites sites = createJoinSites(topology);
+    List<Project> projects = streamOutdatedProjects(sites).limit(PROJECTS_PER_BATCH).toList();
     if (projects.isEmpty()) {
       return;
     }
     List<Command> commands =
-        projects.stream().flatMap(project -> createCommands(project, topology).stream()).toList();
+        projects.stream()
+            .flatMap(project -> createCommands(project, topology, sites).stream())
+            .toList();
     for (CommandResult result : site.cluster().submitAll(commands)) {
       Code code = result.getRefusal().getCode();
       // Any other refusal is permanent, and must not hold up the remaining projects.
@@ -99,10 +101,21 @@ public final class ProjectInitializer {
     }
     MembershipCursor cursor =
         MembershipCursor.newBuilder()
-            .setSites(topology.toJoinSites())
+            .setSites(sites)
             .setLastProjectId(projects.getLast().getId())
             .build();
     site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, cursor));
+  }
+
+  private JoinSites createJoinSites(Topology topology) {
+    JoinSites.Builder sites = topology.toJoinSites().toBuilder();
+    for (String replica : topology.listPeers()) {
+      int incarnation = site.getIncarnation(replica);
+      if (incarnation > 0) {
+        sites.putIncarnations(replica, incarnation);
+      }
+    }
+    return sites.build();
   }
 
   private Stream<Project> streamOutdatedProjects(JoinSites sites) {
@@ -112,7 +125,7 @@ public final class ProjectInitializer {
         .streamProjectsById(cursor.getSites().equals(sites) ? cursor.getLastProjectId() : 0);
   }
 
-  private List<Command> createCommands(Project project, Topology topology) {
+  private List<Command> createCommands(Project project, Topology topology, JoinSites sites) {
     List<Command> commands = new ArrayList<>();
     if (project.getLifecycle() == Project.Lifecycle.DELETED) {
       return commands;
@@ -122,7 +135,7 @@ public final class ProjectInitializer {
     }
     // Joining would create the project again if it were purged meanwhile.
     if (project.getLifecycle() != Project.Lifecycle.DELETING) {
-      commands.add(site.newCommand(project.getId()).setJoinSites(topology.toJoinSites()).build());
+      commands.add(site.newCommand(project.getId()).setJoinSites(sites).build());
     }
     return commands;
   }

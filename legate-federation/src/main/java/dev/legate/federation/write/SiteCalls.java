@@ -113,9 +113,17 @@ public final class SiteCalls {
         .build();
   }
 
-  OutgoingCall openCall(String callee, long projectId) {
+  OutgoingCall openCall(String callee, long projectId, String parentAttemptId) {
     return new OutgoingCall(
-        site, transport, streams, earlyDelivery, watcher, attempts, callee, projectId);
+        site,
+        transport,
+        streams,
+        earlyDelivery,
+        watcher,
+        attempts,
+        callee,
+        projectId,
+        parentAttemptId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -123,7 +131,7 @@ public final class SiteCalls {
       return methods.dispatch(
           request.getMethod(), request.getCaller(), projectId, request.getBody());
     }
-    OutgoingCall call = openCall(request.getCallee(), projectId);
+    OutgoingCall call = openCall(request.getCallee(), projectId, request.getAttempt().getId());
     CallResponse response = call.send(request, List.of());
     call.awaitRecords(response.getApplied());
     return response.getBody();
@@ -144,8 +152,9 @@ public final class SiteCalls {
     }
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
-      attempts.admitAttempt(projectId, request.getAttempt());
-      response.setBody(runOrRelay(projectId, request));
+      response.setBody(
+          attempts.serveAttempt(
+              projectId, request.getAttempt(), () -> runOrRelay(projectId, request)));
     } catch (RefusedException e) {
       response.setRefusal(e.getRefusal());
     }

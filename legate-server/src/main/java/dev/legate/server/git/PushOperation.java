@@ -4,20 +4,16 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Lists;
-import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -42,34 +38,31 @@ final class PushOperation {
   }
 
   private final Function<Command, CommandResult> executor;
-  private final ProjectHandle project;
   private final boolean atomic;
   private final Listener listener;
-  private Command template;
+  private final Command template;
   private int commandCount;
 
   /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
   PushOperation(
       Function<Command, CommandResult> executor,
-      ProjectHandle project,
       Command template,
       boolean atomic,
       Listener listener) {
     this.executor = executor;
-    this.project = project;
     this.template = template;
     this.atomic = atomic;
     this.listener = listener;
   }
 
-  void submitAll(List<RefUpdate> updates) throws IOException {
+  void submitAll(List<RefUpdate> updates) {
     for (List<RefUpdate> group :
         Lists.partition(updates, atomic ? updates.size() : MAX_UPDATES_PER_COMMAND)) {
       submit(group, 1);
     }
   }
 
-  private void submit(List<RefUpdate> updates, int attempt) throws IOException {
+  private void submit(List<RefUpdate> updates, int attempt) {
     Command command =
         template.toBuilder()
             .setRequestId(template.getRequestId() + "." + commandCount++)
@@ -88,17 +81,11 @@ final class PushOperation {
     listener.onAccepted(updates, result);
   }
 
-  private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int attempt)
-      throws IOException {
-    boolean mayRepeat = attempt < MAX_ATTEMPTS;
-    if (mayRepeat && refusal.getCode() == Refusal.Code.PRUNE_EPOCH_CHANGED && revalidateObjects()) {
-      submit(updates, attempt + 1);
-      return;
-    }
+  private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int attempt) {
     Map<String, Refusal> causesByName =
         refusal.getCausesList().stream()
             .collect(toMap(Refusal::getSubject, cause -> cause, (first, _) -> first));
-    boolean maySplit = mayRepeat && !atomic;
+    boolean maySplit = attempt < MAX_ATTEMPTS && !atomic;
     switch (refusal.getCode()) {
       case MIXED_OWNERS -> {
         if (maySplit) {
@@ -128,7 +115,7 @@ final class PushOperation {
   }
 
   private void submitByOwner(
-      List<RefUpdate> updates, Map<String, Refusal> causesByName, int attempt) throws IOException {
+      List<RefUpdate> updates, Map<String, Refusal> causesByName, int attempt) {
     Map<String, List<RefUpdate>> updatesByOwner =
         updates.stream()
             .collect(
@@ -146,11 +133,5 @@ final class PushOperation {
 
   private void refuseAll(List<RefUpdate> updates, Refusal refusal) {
     updates.forEach(update -> listener.onRefused(update, refusal));
-  }
-
-  private boolean revalidateObjects() throws IOException {
-    Optional<ObjectPayload> payload = project.objects().revalidate(template.getObjects());
-    payload.ifPresent(current -> template = template.toBuilder().setObjects(current).build());
-    return payload.isPresent();
   }
 }

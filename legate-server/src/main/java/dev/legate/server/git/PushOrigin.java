@@ -4,6 +4,13 @@ package dev.legate.server.git;
  * What a transport knows about a push.
  *
  * @param baseUrl the site's URL, for links to reviews
- * @param mayBeRepeat the client may have sent the same request before, without telling its user
+ * @param clientRepeats the client repeats a request whose connection breaks, without telling its
+ *     user
+ * @param mayBeRepeat the connection suggests that this request is such a repeat
  */
-public record PushOrigin(String requestId, String baseUrl, boolean mayBeRepeat) {}
+public record PushOrigin(
+    String requestId, String baseUrl, boolean clientRepeats, boolean mayBeRepeat) {
+  public PushOrigin(String requestId, String baseUrl, boolean mayBeRepeat) {
+    this(requestId, baseUrl, /* clientRepeats= */ mayBeRepeat, mayBeRepeat);
+  }
+}

@@ -19,13 +19,12 @@ final class PushReport {
   static final String OUTCOME_UNKNOWN = "outcome unknown";
 
   private final PushRequest request;
-  private final boolean mayBeRepeat;
+
   private final Map<String, String> rejectionsByName = new HashMap<>();
   private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
-  PushReport(PushRequest request, boolean mayBeRepeat) {
+  PushReport(PushRequest request) {
     this.request = request;
-    this.mayBeRepeat = mayBeRepeat;
     // A ref is reported as written only after an explicit acceptance.
     request
         .commands()
@@ -53,6 +52,20 @@ final class PushReport {
 
   boolean isFullyAccepted() {
     return rejectionsByName.isEmpty();
+  }
+
+  boolean hasRefusal() {
+    return rejectionsByName.values().stream().anyMatch(reason -> !reason.equals(OUTCOME_UNKNOWN));
+  }
+
+  /** Reports each refusal as an unknown outcome, because it may not hold for a copy of the push. */
+  void markRefusalsUnknown() {
+    rejectionsByName.replaceAll((_, reason) ->
+        reason.equals(OUTCOME_UNKNOWN)
+            ? reason
+            : OUTCOME_UNKNOWN
+                + ": Git may have sent this push twice, and this attempt failed: "
+                + reason);
   }
 
   void writeTo(OutputStream output) throws IOException {
@@ -85,20 +98,9 @@ final class PushReport {
       String name = sanitize(command.name());
       String reason = rejectionsByName.get(command.name());
       packets.writeString(
-          reason == null
-              ? "ok " + name + "\n"
-              : "ng " + name + " " + formatRejection(reason) + "\n");
+          reason == null ? "ok " + name + "\n" : "ng " + name + " " + sanitize(reason) + "\n");
     }
     packets.end();
-  }
-
-  private String formatRejection(String reason) {
-    return sanitize(
-        mayBeRepeat && !reason.equals(OUTCOME_UNKNOWN)
-            ? OUTCOME_UNKNOWN
-                + ": Git may have sent this push twice, and this attempt failed: "
-                + reason
-            : reason);
   }
 
   private static OutputStream openBand(int channel, OutputStream output) {

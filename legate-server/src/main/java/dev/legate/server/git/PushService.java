@@ -40,6 +40,7 @@ public final class PushService {
   private final RescueNotices rescueNotices;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
+  private final PushAttempts attempts;
   private final AdmissionControl admission;
   private final Timer acceptedPushes;
   private final Timer rejectedPushes;
@@ -58,6 +59,7 @@ public final class PushService {
     this.rescueNotices = rescueNotices;
     this.listings = listings;
     this.admission = admission;
+    attempts = new PushAttempts(cluster, federation);
     acceptedPushes = createTimer(meters, "accepted");
     rejectedPushes = createTimer(meters, "rejected");
   }
@@ -68,6 +70,7 @@ public final class PushService {
     RefListing listing;
     List<ObjectId> knownIds;
     try (ProjectHandle project = cluster.read(access.projectId())) {
+      attempts.noteAdvertisement(access, project.view());
       listing = listings.get(project);
       knownIds =
           formerTips.list(project, RefNames.BRANCH_PREFIX + access.project().getDefaultBranch());
@@ -89,7 +92,7 @@ public final class PushService {
     if (request.commands().isEmpty()) {
       return;
     }
-    PushReport report = new PushReport(request, origin.mayBeRepeat());
+    PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);
     try (var _ = admission.admit(access.principal().login())) {
       runOptimistically(
@@ -102,6 +105,11 @@ public final class PushService {
       if (!request.listTips().isEmpty()) {
         discardRest(input);
       }
+    }
+    if (origin.clientRepeats()
+        && report.hasRefusal()
+        && (origin.mayBeRepeat() || !attempts.tryRefuseCopies(push))) {
+      report.markRefusalsUnknown();
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
@@ -144,15 +152,14 @@ public final class PushService {
       if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
         return;
       }
-      Command.Builder template = push.access().newCommand(push.origin().requestId());
+      Command.Builder template = attempts.createCommand(push, project.view());
       if (quarantine != null) {
         template.setObjects(quarantine.payload());
       }
       // No HTTP proxy repeats a request once its response has begun.
       output.flush();
       var reporter = new OutcomeReporter(push, project.view(), federation);
-      new PushOperation(
-              federation::execute, project, template.build(), request.isAtomic(), reporter)
+      new PushOperation(federation::execute, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);
     }
   }

@@ -79,7 +79,7 @@ final class SmartHttpRoutes {
     try (InputStream input = openRequest(request, RECEIVE_PACK)) {
       pushes.receive(
           request.access(),
-          new PushOrigin(request.traceId(), request.baseUrl(), mayBeRepeat(request)),
+          createOrigin(request),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
@@ -91,9 +91,13 @@ final class SmartHttpRoutes {
    * Git sends a push on the connection of the advertisement. If that breaks before the response
    * begins, libcurl silently sends the push again on a new one.
    */
-  private static boolean mayBeRepeat(RequestContext request) {
-    return request.startsConnection()
-        && Strings.nullToEmpty(request.http().userAgent()).startsWith("git/");
+  private static PushOrigin createOrigin(RequestContext request) {
+    boolean clientRepeats = Strings.nullToEmpty(request.http().userAgent()).startsWith("git/");
+    return new PushOrigin(
+        request.traceId(),
+        request.baseUrl(),
+        clientRepeats,
+        clientRepeats && request.startsConnection());
   }
 
   private static ProtocolVersion getVersion(RequestContext request) {

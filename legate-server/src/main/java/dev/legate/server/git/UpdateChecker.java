@@ -9,7 +9,6 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.server.git.PushRequest.RefCommand;
 import dev.legate.server.review.ReviewUploads;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,6 @@ import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Checks pushed refs against what the state machine cannot see: objects and the connection. */
 final class UpdateChecker {
-  /** Bounds the time from a push's commit to the arrival of the client's automatic repeat. */
-  private static final Duration REPEAT_WINDOW = Duration.ofMinutes(5);
 
   private final IncomingPush push;
   private final ProjectView view;
@@ -68,7 +65,7 @@ final class UpdateChecker {
 
   /** The old ID alone would admit a repeat if somebody has reverted the first attempt. */
   private void requireNotApplied(RefUpdate.Builder update) {
-    long sinceMillis = Instant.now().minus(REPEAT_WINDOW).toEpochMilli();
+    long sinceMillis = Instant.now().minus(PushAttempts.REPEAT_WINDOW).toEpochMilli();
     for (RefHistoryEntry entry : view.refs().listHistorySince(update.getName(), sinceMillis)) {
       if (entry.getUser().equals(push.access().principal().login())
           && entry.getOldId().equals(update.getOldId())

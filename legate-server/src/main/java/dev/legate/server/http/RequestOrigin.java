@@ -32,7 +32,7 @@ record RequestOrigin(
   }
 
   private static boolean isFirstOnConnection(HttpServletRequest request, HttpConfig config) {
-    if (config.behindTlsProxy() || request.getHeader("X-Forwarded-For") != null) {
+    if (config.behindTlsProxy() || isFromProxy(request)) {
       return "1".equals(request.getHeader(FIRST_REQUEST_HEADER));
     }
     return ServletContextRequest.getServletContextRequest(request)
@@ -40,6 +40,13 @@ record RequestOrigin(
             .getConnection()
             .getMessagesIn()
         == 1;
+  }
+
+  /** Git keeps its connection open, whereas a proxy may open one for each request. */
+  private static boolean isFromProxy(HttpServletRequest request) {
+    return request.getHeader(FIRST_REQUEST_HEADER) != null
+        || request.getHeader("X-Forwarded-For") != null
+        || "close".equalsIgnoreCase(request.getHeader("Connection"));
   }
 
   private static String resolveAddress(HttpServletRequest request, HttpConfig config) {

@@ -3,6 +3,8 @@ package dev.legate.testing.simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
 import dev.legate.core.RefusedException;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.ApplyRecord;
@@ -12,6 +14,7 @@ import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
@@ -20,6 +23,7 @@ import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The sites of one project, and the steps that the simulator and the model search share. */
 final class Installation {
@@ -210,16 +214,39 @@ final class Installation {
     }
   }
 
+  /** The primary's part of a restored replica's handshake. Returns whether it wrote a record. */
+  @CanIgnoreReturnValue
+  boolean grantNumbersIfRestored(SimulatedSite site) {
+    return site.isRecovering()
+        && !primary().isRecovering()
+        && planGrant(site)
+            .filter(reserve ->
+                !execute(primary(), Command.newBuilder().setReserveNumbers(reserve))
+                    .records()
+                    .isEmpty())
+            .isPresent();
+  }
+
+  private Optional<ReserveNumbers> planGrant(SimulatedSite replica) {
+    return new NumberReservations(/* fixedBlockSize= */ 0)
+        .planRestore(primary().view(), replica.name(), replica.getIncarnation());
+  }
+
   /** Lets a restored site write again once it has every record that another site could hold. */
   boolean finishRecoveryIfComplete(SimulatedSite site) {
     boolean complete =
         site.isRecovering()
-            && (site.equals(primary()) || !primary().isRecovering())
+            && (site.equals(primary()) || (!primary().isRecovering() && planGrant(site).isEmpty()))
             && listPeers(site).stream()
                 .allMatch(peer -> VersionVectors.covers(site.getApplied(), peer.getApplied()));
     if (complete) {
       site.finishRecovery();
       execute(site, Command.newBuilder().setAdoptIncarnation(true));
+      Violation.check(
+          site.equals(primary())
+              || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(),
+          "%s recovered without review numbers",
+          site.name());
     }
     return complete;
   }
@@ -230,6 +257,7 @@ final class Installation {
     while (progressed) {
       progressed = false;
       for (SimulatedSite site : sites) {
+        progressed |= grantNumbersIfRestored(site);
         progressed |= finishRecoveryIfComplete(site);
         for (SimulatedSite peer : listPeers(site)) {
           while (deliverNextRecord(site, peer)) {

@@ -116,6 +116,11 @@ public final class ModelSearch {
             }));
     steps.add(
         new Step(
+            site + " is granted numbers in its handshake",
+            0,
+            (installation, _) -> installation.grantNumbersIfRestored(installation.getSite(site))));
+    steps.add(
+        new Step(
             site + " ends its recovery",
             0,
             (installation, _) ->

@@ -61,6 +61,10 @@ final class SimulatedSite {
     return view().log().getApplied();
   }
 
+  int getIncarnation() {
+    return incarnation;
+  }
+
   boolean isRecovering() {
     return recovering;
   }
@@ -92,11 +96,11 @@ final class SimulatedSite {
     store = backup;
     storeShared = true;
     recovering = true;
+    incarnation++;
   }
 
   void finishRecovery() {
     recovering = false;
-    incarnation++;
   }
 
   /** Hashes the tables that all sites must agree on. */

@@ -130,6 +130,7 @@ public final class Simulation {
   }
 
   private void startCommand(SimulatedSite site, boolean fromUser) {
+    installation.grantNumbersIfRestored(site);
     if ((site.isRecovering() && !installation.finishRecoveryIfComplete(site))
         || !site.view().exists()) {
       return;
@@ -151,7 +152,13 @@ public final class Simulation {
             .setTimeMillis(timeMillis)
             .build();
     SimulatedRequest request =
-        new SimulatedRequest(installation, network, site, command, handoffMode);
+        new SimulatedRequest(
+            installation,
+            network,
+            site,
+            command,
+            handoffMode,
+            /* repeatable= */ timeMillis % 2 == 0);
     requests.add(request);
     request.startAttempt();
   }
@@ -252,6 +259,9 @@ public final class Simulation {
       crash(site);
       network.dropMessages(site);
       installation.restoreBackup(site);
+      if (timeMillis % 2 == 0) {
+        installation.grantNumbersIfRestored(site);
+      }
     } else if (!site.isRecovering()) {
       site.createBackup();
     }

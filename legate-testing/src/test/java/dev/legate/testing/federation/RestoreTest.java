@@ -28,9 +28,7 @@ class RestoreTest {
   void eachSiteRecoversFromItsBackupWhileTheOtherTakesPushes() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestUser user = cluster.createUser("asha");
-      TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
-      main.push(cluster.primary());
-      cluster.awaitConvergence();
+      TrackedBranch main = createMainBranch(cluster, user);
       List<TrackedBranch> branches = new ArrayList<>();
 
       for (TestSite site : cluster.sites()) {
@@ -57,8 +55,7 @@ class RestoreTest {
           assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status())
               .isEqualTo(503);
           cluster.healLink();
-          waitUntil(
-              "recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
+          awaitRecovery(site, user);
           pushes.awaitProgress();
           pushes.stopAndVerify(List.of(liveSite));
           cluster.awaitConvergence();
@@ -74,6 +71,39 @@ class RestoreTest {
       }
       assertThat(numbersAndIds).doesNotHaveDuplicates();
       cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+    }
+  }
+
+  @Test
+  void replicaRestoredTogetherWithThePrimaryOpensReviewsThroughACut() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite replica = cluster.replica();
+      TestUser user = cluster.createUser("asha");
+      TrackedBranch main = createMainBranch(cluster, user);
+      cluster.cutLink();
+      // Each backup has records that the other lacks.
+      for (TestSite site : cluster.sites()) {
+        openReview(site, user, main.fork(site.name() + "/undelivered"));
+        cluster.restoreSite(site, createBackup(cluster, site));
+      }
+      cluster.healLink();
+      cluster.nodes().forEach(cluster::startNode);
+      cluster.nodes().forEach(cluster::awaitReady);
+      awaitRecovery(replica, user);
+      cluster.cutLink();
+      openReview(replica, user, main.fork(replica.name() + "/restored"));
+
+      cluster.healLink();
+      cluster.awaitConvergence();
+      TrackedBranch inLaterProject = createMainBranch(cluster, user);
+      cluster.cutLink();
+      assertThat(
+              inLaterProject
+                  .fork(replica.name() + "/topic")
+                  .push(replica, "review.create")
+                  .reviewNumbers())
+          .hasSize(1);
+      assertThat(numbersAndIds).doesNotHaveDuplicates();
     }
   }
 
@@ -101,6 +131,17 @@ class RestoreTest {
       }
       assertThat(numbersAndIds).doesNotHaveDuplicates();
     }
+  }
+
+  private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
+    TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
+    main.push(cluster.primary());
+    cluster.awaitConvergence();
+    return main;
+  }
+
+  private static void awaitRecovery(TestSite site, TestUser user) {
+    waitUntil("recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
   }
 
   private Path createBackup(TestCluster cluster, TestSite site) {

@@ -1,19 +1,25 @@
 package dev.legate.testing.git;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** Relays TCP, but discards the whole response to the first push and closes its connection. */
 final class ResponseDroppingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final AtomicInteger pushCount = new AtomicInteger();
+  private final ByteArrayOutputStream firstPush = new ByteArrayOutputStream();
+  private final URI target;
   private final Runnable beforeClose;
+  private final String headerLines;
 
   private interface Relay {
     void run() throws IOException;
@@ -21,8 +27,11 @@ final class ResponseDroppingProxy implements AutoCloseable {
 
   /**
    * {@code beforeClose} runs after the first push has ended and before its client learns anything.
+   * {@code headers} are added to each push.
    */
-  ResponseDroppingProxy(URI target, Runnable beforeClose) throws IOException {
+  ResponseDroppingProxy(URI target, Runnable beforeClose, String... headers) throws IOException {
+    this.target = target;
+    this.headerLines = Stream.of(headers).map(header -> header + "\r\n").collect(joining());
     this.beforeClose = beforeClose;
     startRelay(() -> {
       while (true) {
@@ -42,6 +51,18 @@ final class ResponseDroppingProxy implements AutoCloseable {
     return pushCount.get();
   }
 
+  /** Delivers the first push once more, as a delayed copy, and returns the response. */
+  String replayFirstPush() throws IOException {
+    try (Socket server = new Socket(target.getHost(), target.getPort())) {
+      server
+          .getOutputStream()
+          .write(
+              addHeaders(firstPush.toString(ISO_8859_1), "Connection: close\r\n")
+                  .getBytes(ISO_8859_1));
+      return new String(server.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -51,10 +72,15 @@ final class ResponseDroppingProxy implements AutoCloseable {
     try (server) {
       byte[] buffer = new byte[8192];
       for (int length; (length = client.getInputStream().read(buffer)) > 0; ) {
-        if (new String(buffer, 0, length, ISO_8859_1).startsWith("POST ")) {
+        String data = new String(buffer, 0, length, ISO_8859_1);
+        if (data.startsWith("POST ")) {
           pushCount.incrementAndGet();
+          data = addHeaders(data, headerLines);
         }
-        server.getOutputStream().write(buffer, 0, length);
+        if (pushCount.get() == 1) {
+          firstPush.write(data.getBytes(ISO_8859_1));
+        }
+        server.getOutputStream().write(data.getBytes(ISO_8859_1));
       }
     }
   }
@@ -73,6 +99,10 @@ final class ResponseDroppingProxy implements AutoCloseable {
         }
       }
     }
+  }
+
+  private static String addHeaders(String request, String headerLines) {
+    return request.replaceFirst("\r\n", "\r\n" + headerLines);
   }
 
   private static void startRelay(Relay relay) {
