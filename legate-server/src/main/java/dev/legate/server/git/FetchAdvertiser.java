@@ -24,7 +24,7 @@ final class FetchAdvertiser {
           PacketLines.OBJECT_FORMAT);
   private static final String V0_CAPABILITIES =
       "multi_ack multi_ack_detailed thin-pack side-band side-band-64k ofs-delta shallow deepen-since deepen-not"
-          + " no-progress include-tag allow-tip-sha1-in-want allow-reachable-sha1-in-want filter "
+          + " deepen-relative no-progress include-tag allow-tip-sha1-in-want allow-reachable-sha1-in-want filter "
           + PacketLines.OBJECT_FORMAT
           + " "
           + PacketLines.AGENT;

@@ -2,6 +2,7 @@ package dev.legate.server.git;
 
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
+import dev.legate.core.RefusedException;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -40,16 +41,22 @@ record FetchCommand(String name, List<String> arguments) {
         throw createProtocolError("the request has arguments but no command");
       }
       return Optional.of(new FetchCommand(name, readArguments(packets)));
-    } catch (PacketLineIn.InputOverLimitIOException e) {
-      throw createProtocolError("a fetch request is limited to %d MiB".formatted(MAX_BYTES >> 20));
+
     } catch (EOFException e) {
       if (name == null) {
         return Optional.empty();
       }
       throw createProtocolError("the request ends within the command " + name);
     } catch (IOException e) {
-      throw createProtocolError("malformed fetch request: " + e.getMessage());
+      throw createReadError(e);
     }
+  }
+
+  static RefusedException createReadError(IOException cause) {
+    return createProtocolError(
+        cause instanceof PacketLineIn.InputOverLimitIOException
+            ? "a fetch request is limited to %d MiB".formatted(MAX_BYTES >> 20)
+            : "malformed fetch request: " + cause.getMessage());
   }
 
   /** Returns what follows {@code key} and a space, for each argument that starts so. */
@@ -73,7 +80,8 @@ record FetchCommand(String name, List<String> arguments) {
     return buffer.toByteArray();
   }
 
-  private static List<String> readArguments(PacketLineIn packets) throws IOException {
+  /** Reads the lines up to the next flush packet. */
+  static List<String> readArguments(PacketLineIn packets) throws IOException {
     List<String> arguments = new ArrayList<>();
     for (String line = packets.readString();
         !PacketLineIn.isEnd(line);

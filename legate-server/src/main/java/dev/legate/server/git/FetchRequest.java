@@ -25,9 +25,6 @@ final class FetchRequest {
   private static final Set<String> KEYS =
       Set.of("want", "have", "shallow", "deepen", "deepen-since", "deepen-not", "filter");
 
-  /** Commit times are compared as 32-bit numbers, and Git's largest depth is the same. */
-  static final int MAX_NUMBER = Integer.MAX_VALUE;
-
   private final ListMultimap<String, String> valuesByKey = ArrayListMultimap.create();
 
   FetchRequest(FetchCommand command) {
@@ -53,18 +50,18 @@ final class FetchRequest {
   }
 
   List<ObjectId> parseIds(String key) {
-    return listValues(key).stream()
-        .map(value -> {
-          if (!ObjectId.isId(value)) {
-            throw createProtocolError("%s %s is not an object ID".formatted(key, value));
-          }
-          return ObjectId.fromString(value);
-        })
-        .toList();
+    return listValues(key).stream().map(value -> parseId(key, value)).toList();
+  }
+
+  static ObjectId parseId(String key, String value) {
+    if (!ObjectId.isId(value)) {
+      throw createProtocolError("%s %s is not an object ID".formatted(key, value));
+    }
+    return ObjectId.fromString(value);
   }
 
   /** Returns the positive number that {@code key} has, or 0 without that argument. */
-  int parseNumber(String key) {
+  long parseNumber(String key) {
     if (!hasArgument(key)) {
       return 0;
     }
@@ -73,7 +70,7 @@ final class FetchRequest {
     if (number == null || number <= 0) {
       throw createProtocolError("%s %s is not a positive number".formatted(key, value));
     }
-    return (int) Math.min(number, MAX_NUMBER);
+    return number;
   }
 
   FilterSpec parseFilter() throws PackProtocolException {

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;
@@ -20,7 +21,7 @@ import org.eclipse.jgit.transport.FilterSpec;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;
 
-/** Answers one {@code fetch} command of protocol version 2. */
+/** Answers one {@code fetch} command. {@link V0FetchSession} adapts it to protocol version 0. */
 record FetchResponder(
     FetchRequest request,
     ProjectHandle project,
@@ -35,20 +36,22 @@ record FetchResponder(
     FilterSpec filter = request.parseFilter();
     Optional<HistoryLimit> limit = parseHistoryLimit();
     try (TieredObjectReader reader = project.objects().newReader()) {
-      FetchPlanner planner =
-          new FetchPlanner(
-              reader,
-              request.parseIds("want"),
-              request.parseIds("have"),
-              request.parseIds("shallow"));
+      FetchPlanner planner = createPlanner(reader);
       if (request.hasArgument("done") || acknowledge(planner, packets)) {
         if (limit.isPresent()) {
-          writeShallowInfo(planner.limitHistory(limit.get()), packets);
+          packets.writeString("shallow-info\n");
+          writeShallowUpdate(planner.limitHistory(limit.get()), packets);
+          packets.writeDelim();
         }
-        writePackfile(planner, filter, output);
+        writePack(planner, filter, List.of("packfile\n"), SideBandOutputStream.MAX_BUF, output);
       }
       packets.end();
     }
+  }
+
+  FetchPlanner createPlanner(TieredObjectReader reader) throws IOException {
+    return new FetchPlanner(
+        reader, request.parseIds("want"), request.parseIds("have"), request.parseIds("shallow"));
   }
 
   /** Writes the section {@code acknowledgments}, and returns whether a pack follows. */
@@ -67,20 +70,28 @@ record FetchResponder(
     return true;
   }
 
-  private static void writeShallowInfo(ShallowUpdate update, PacketLineOut packets)
-      throws IOException {
-    packets.writeString("shallow-info\n");
+  static void writeShallowUpdate(ShallowUpdate update, PacketLineOut packets) throws IOException {
     writeIds("shallow", update.shallow(), packets);
     writeIds("unshallow", update.unshallow(), packets);
-    packets.writeDelim();
   }
 
-  private void writePackfile(FetchPlanner planner, FilterSpec filter, OutputStream output)
+  /**
+   * Plans and writes the pack.
+   *
+   * @param announcement lines that precede the pack, after which Git no longer reads an error line
+   * @param maxPacketBytes the size limit of side-band packets, or 0 for a pack without side bands
+   */
+  void writePack(
+      FetchPlanner planner,
+      FilterSpec filter,
+      List<String> announcement,
+      int maxPacketBytes,
+      OutputStream output)
       throws IOException {
     // A partial clone may lack any base.
     boolean isThin = request.hasArgument("thin-pack") && filter.isNoOp();
     OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
-    int packetBytes = pack == null ? SideBandOutputStream.MAX_BUF : SMALL_PACKET_BYTES;
+    int packetBytes = pack == null ? maxPacketBytes : Math.min(maxPacketBytes, SMALL_PACKET_BYTES);
     if (pack == null) {
       if (planner.listCommonCommits().isEmpty()) {
         transfer.admitClone();
@@ -91,7 +102,13 @@ record FetchResponder(
       addTags(planner, pack);
     }
     PacketLineOut packets = PacketLines.newWriter(output);
-    packets.writeString("packfile\n");
+    for (String line : announcement) {
+      packets.writeString(line);
+    }
+    if (packetBytes == 0) {
+      pack.writeTo(output, request.hasArgument("ofs-delta"));
+      return;
+    }
     if (!request.hasArgument("no-progress")) {
       packets.writeString(
           (char) SideBandOutputStream.CH_PROGRESS
@@ -115,16 +132,16 @@ record FetchResponder(
     }
   }
 
-  private Optional<HistoryLimit> parseHistoryLimit() throws IOException {
+  Optional<HistoryLimit> parseHistoryLimit() throws IOException {
     if (request.hasArgument("deepen-since") || request.hasArgument("deepen-not")) {
       return Optional.of(
           new HistoryLimit.Exclusion(request.parseNumber("deepen-since"), resolveExcludedTips()));
     }
-    int depth = request.parseNumber("deepen");
+    int depth = Ints.saturatedCast(request.parseNumber("deepen"));
     if (depth == 0) {
       return Optional.empty();
     }
-    if (depth == FetchRequest.MAX_NUMBER) {
+    if (depth == Integer.MAX_VALUE) {
       return Optional.of(new HistoryLimit.Unlimited());
     }
     return Optional.of(

@@ -1,7 +1,5 @@
 package dev.legate.server.git;
 
-import static java.util.stream.Collectors.toMap;
-
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.legate.cluster.ProjectHandle;
@@ -18,10 +16,7 @@ import java.io.OutputStream;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.PackProtocolException;
-import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
-import org.eclipse.jgit.transport.ServiceMayNotContinueException;
-import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** Serves {@code git-upload-pack} on any transport, on a node that holds the project. */
 public final class FetchService {
@@ -89,11 +84,7 @@ public final class FetchService {
         serveV2(access, command.get(), output);
       }
       return command.isPresent();
-    } catch (ServiceMayNotContinueException e) {
-      // Once the pack has been announced, Git expects errors on side band 3.
-      PacketLines.newWriter(output)
-          .writeString((char) SideBandOutputStream.CH_ERROR + e.getMessage() + "\n");
-      return false;
+
     } catch (RefusedException | PackProtocolException | IllegalArgumentException e) {
       PacketLines.newWriter(output)
           .writeString("ERR " + PacketLines.sanitize(String.valueOf(e.getMessage())) + "\n");
@@ -104,14 +95,20 @@ public final class FetchService {
   private void serveV0(
       ProjectAccess access, boolean stateless, InputStream input, OutputStream output)
       throws IOException {
-    try (Transfer transfer = admission.admit(access.principal().login());
-        ProjectHandle project = cluster.read(access.projectId());
-        Repository repository = openRepository(access, project);
-        PackSender sender = new PackSender(repository, stateless, transfer)) {
-      // In version 0, JGit resolves include-tag and deepen-not among the advertised refs.
-      sender.setAdvertisedRefs(
-          repository.getRefDatabase().getRefs().stream().collect(toMap(Ref::getName, ref -> ref)));
-      sender.send(input, new PacedOutputStream(output));
+    try (Transfer transfer = admission.admit(access.principal().login())) {
+      var session = new V0FetchSession(stateless, input, new PacedOutputStream(output));
+      Optional<FetchRequest> request = session.readRequest();
+      if (request.isPresent()) {
+        try (ProjectHandle project = cluster.read(access.projectId())) {
+          session.writeResponse(
+              new FetchResponder(
+                  request.get(),
+                  project,
+                  listings.get(project),
+                  () -> openRepository(access, project),
+                  transfer));
+        }
+      }
     }
   }
 

@@ -18,7 +18,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevFlag;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.revwalk.filter.RevFilter;
+import org.eclipse.jgit.util.RawParseUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The graph searches of one fetch, which share their parsed commits. */
@@ -49,10 +49,9 @@ final class CommitWalk extends RevWalk {
    * reach.
    */
   Optional<Set<RevCommit>> listRange(
-      Collection<RevCommit> starts, Collection<RevCommit> ends, RevFilter filter, int maxCount)
-      throws IOException {
+      Collection<RevCommit> starts, Collection<RevCommit> ends, int maxCount) throws IOException {
     reset();
-    setRevFilter(filter);
+
     markStart(starts);
     for (RevCommit end : ends) {
       markUninteresting(end);
@@ -95,6 +94,17 @@ final class CommitWalk extends RevWalk {
       reaching.addAll(path);
     }
     return true;
+  }
+
+  /** Returns epoch seconds. {@link RevCommit#getCommitTime} has 32 bits and overflows in 2038. */
+  long readCommitTime(RevCommit commit) throws IOException {
+    parseBody(commit);
+    byte[] raw = commit.getRawBuffer();
+    commit.disposeBody();
+    int nameIndex = RawParseUtils.committer(raw, 0);
+    return nameIndex < 0
+        ? 0
+        : RawParseUtils.parseLongBase10(raw, RawParseUtils.nextLF(raw, nameIndex, '>'), null);
   }
 
   static List<RevCommit> sortParentsFirst(Set<RevCommit> commits) {

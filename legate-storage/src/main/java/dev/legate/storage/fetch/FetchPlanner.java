@@ -3,6 +3,7 @@ package dev.legate.storage.fetch;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.pack.OutgoingPack;
@@ -25,7 +26,6 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevObject;
 import org.eclipse.jgit.revwalk.RevTag;
 import org.eclipse.jgit.revwalk.RevTree;
-import org.eclipse.jgit.revwalk.filter.RevFilter;
 import org.eclipse.jgit.transport.FilterSpec;
 
 /** Finds what one fetch must send. Wants and haves are the terms of gitprotocol-v2(5). */
@@ -65,6 +65,17 @@ public final class FetchPlanner {
     }
     haves = walk.peelToCommits(haveIds);
     shallows = walk.peelToCommits(shallowIds);
+  }
+
+  /**
+   * Adds to the commits that the client has, and returns those of {@code ids} that the project has
+   * too.
+   */
+  @CanIgnoreReturnValue
+  public List<ObjectId> addHaves(Collection<ObjectId> ids) throws IOException {
+    Set<RevCommit> commits = walk.peelToCommits(ids);
+    haves.addAll(commits);
+    return List.copyOf(commits);
   }
 
   public List<ObjectId> listCommonCommits() {
@@ -146,7 +157,7 @@ public final class FetchPlanner {
     // A reset follows parents, so it must precede their removal.
     walk.reset();
     walk.assumeShallow(shallows);
-    return walk.listRange(listRequestedCommits(), haves, RevFilter.ALL, maxCount);
+    return walk.listRange(listRequestedCommits(), haves, maxCount);
   }
 
   private void collectObjects(Set<RevCommit> commits, TreeCollector collector) throws IOException {

@@ -3,17 +3,15 @@ package dev.legate.storage.fetch;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.filter.CommitTimeRevFilter;
-import org.eclipse.jgit.revwalk.filter.RevFilter;
 
 /**
  * How a client's set of shallow commits, those whose parents it lacks, changes in a fetch.
@@ -84,16 +82,7 @@ public record ShallowUpdate(List<RevCommit> shallow, List<RevCommit> unshallow) 
 
   private static Cut cutByExclusion(
       CommitWalk walk, Set<RevCommit> wants, HistoryLimit.Exclusion exclusion) throws IOException {
-    Set<RevCommit> commits =
-        walk.listRange(
-                wants,
-                walk.peelToCommits(exclusion.excludedTips()),
-                // JGit makes times after 2038 negative.
-                exclusion.minEpochSecond() == 0
-                    ? RevFilter.ALL
-                    : CommitTimeRevFilter.after(Instant.ofEpochSecond(exclusion.minEpochSecond())),
-                Integer.MAX_VALUE)
-            .orElseThrow();
+    Set<RevCommit> commits = selectCommits(walk, wants, exclusion);
     if (commits.isEmpty()) {
       throw new RefusedException(Code.INVALID, "no commits selected for shallow requests");
     }
@@ -112,5 +101,31 @@ public record ShallowUpdate(List<RevCommit> shallow, List<RevCommit> unshallow) 
               walk, level.stream().filter(cut.interior()::contains).toList(), visited);
     }
     return cut;
+  }
+
+  private static Set<RevCommit> selectCommits(
+      CommitWalk walk, Set<RevCommit> wants, HistoryLimit.Exclusion exclusion) throws IOException {
+    Predicate<RevCommit> isIncluded =
+        exclusion.excludedTips().isEmpty()
+            ? _ -> true
+            : walk.listRange(wants, walk.peelToCommits(exclusion.excludedTips()), Integer.MAX_VALUE)
+                    .orElseThrow()
+                ::contains;
+    Set<RevCommit> selected = new HashSet<>();
+    Set<RevCommit> visited = new HashSet<>(wants);
+    List<RevCommit> level = List.copyOf(wants);
+    while (!level.isEmpty()) {
+      List<RevCommit> matches = new ArrayList<>();
+      for (RevCommit commit : level) {
+        if (isIncluded.test(commit)
+            && (exclusion.minEpochSecond() == 0
+                || walk.readCommitTime(commit) >= exclusion.minEpochSecond())) {
+          matches.add(commit);
+        }
+      }
+      selected.addAll(matches);
+      level = listUnvisitedParents(walk, matches, visited);
+    }
+    return selected;
   }
 }

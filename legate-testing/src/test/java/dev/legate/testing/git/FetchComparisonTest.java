@@ -55,18 +55,28 @@ class FetchComparisonTest {
     pushCommits(origin, 60);
     StockGit expected = StockGit.inDirectory(directory.resolve("expected"));
     StockGit actual = StockGit.inDirectory(directory.resolve("actual"));
+    StockGit actualV0 =
+        StockGit.inDirectory(directory.resolve("actual-v0"))
+            .withEnvironment("GIT_CONFIG_PARAMETERS", "'protocol.version=0'");
 
     for (String step : Splitter.on("; ").split(steps)) {
       if (step.equals("push")) {
         pushCommits(origin, 12);
       } else {
+        List<String> expectedLines = runAndDescribe(expected, step, "file://" + origin.directory());
         assertThat(runAndDescribe(actual, step, url))
             .as(step)
-            .containsExactlyInAnyOrderElementsOf(
-                runAndDescribe(expected, step, "file://" + origin.directory()));
+            .containsExactlyInAnyOrderElementsOf(expectedLines);
+        // In version 0, Git receives the tag of a deepened commit but does not create its ref.
+        List<String> tagIds = origin.run("rev-parse", "--tags").stdout().lines().toList();
+        assertThat(runAndDescribe(actualV0, step, url))
+            .as("%s in version 0", step)
+            .isSubsetOf(expectedLines)
+            .containsAll(expectedLines.stream().filter(line -> !tagIds.contains(line)).toList());
       }
     }
     actual.run("fsck", "--strict");
+    actualV0.run("fsck", "--strict");
   }
 
   @Test

@@ -81,10 +81,11 @@ class FetchTest {
     clone.run("fsck", "--strict");
   }
 
-  @Test
-  void deepensRelativeToTheShallowBoundary() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void deepensRelativeToTheShallowBoundary(int version) {
     pushCommits(5);
-    StockGit clone = cloneProject(2, "--depth=1");
+    StockGit clone = cloneProject(version, "--depth=1");
     pushCommits(1);
 
     clone.run("fetch", "--deepen=2");
@@ -115,6 +116,32 @@ class FetchTest {
 
     assertThat(countCommits(cloneProject(version, "--shallow-since=2002-06-01"))).isEqualTo(2);
     assertThat(countCommits(cloneProject(version, "--shallow-exclude=old"))).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void limitsHistoryByDatesAround2038(int version) {
+    commitCount = 35;
+    pushCommits(6);
+
+    assertThat(countCommits(cloneProject(version, "--shallow-since=2036-06-01T00:00:00Z")))
+        .isEqualTo(5);
+    assertThat(countCommits(cloneProject(version, "--shallow-since=2039-06-01T00:00:00Z")))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void negotiatesPastManyUnpushedCommits(int version) {
+    pushCommits(3);
+    StockGit clone = cloneProject(version);
+    for (int i = 0; i < 60; i++) {
+      clone.run("commit", "--allow-empty", "--message=Local");
+    }
+    pushCommits(1);
+
+    assertThat(clone.run("fetch", "--progress").stderr()).contains("Enumerating objects: 3,");
+    clone.run("fsck", "--strict");
   }
 
   @ParameterizedTest
