@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The metrics of a node's storage. */
 record StorageMeters(
@@ -27,6 +29,9 @@ record StorageMeters(
         value ->
             (double) value.getProperty("rocksdb.total-sst-files-size")
                 + value.getProperty("rocksdb.total-blob-file-size"));
+    FunctionCounter.builder(
+            "legate.storage.scanned.entries", database.scannedEntries(), LongAdder::doubleValue)
+        .register(registry);
     return new StorageMeters(
         registry.timer("legate.storage.ingest"),
         registry.timer("legate.storage.repack", "kind", "incremental"),

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -51,6 +52,7 @@ public final class Database implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final DatabaseView latest;
   private final ReadCache readCache;
+  private final LongAdder scannedEntries = new LongAdder();
 
   /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
   private final StampedLock openLock = new StampedLock();
@@ -199,6 +201,11 @@ public final class Database implements AutoCloseable {
         }
       });
     }
+  }
+
+  /** Counts the entries that range scans have passed. */
+  public LongAdder scannedEntries() {
+    return scannedEntries;
   }
 
   /** Returns the sum of a RocksDB property over the column families. */

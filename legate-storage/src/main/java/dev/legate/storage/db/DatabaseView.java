@@ -83,6 +83,7 @@ public sealed class DatabaseView permits DatabaseSnapshot {
         seek.run();
         while (iterator.isValid()
             && visitor.test(Keyspace.decodeKey(iterator.key()), iterator.value())) {
+          database.scannedEntries().increment();
           advance.run();
         }
         iterator.status();
