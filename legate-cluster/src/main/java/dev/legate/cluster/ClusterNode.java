@@ -80,8 +80,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             settings.site(),
             new InetSocketAddress(settings.bindHost(), settings.self().rpcPort()),
             settings.tls());
-    rpcServer.refuseRemovedNodes(caller ->
-        caller.site().equals(settings.site()) && context.topology().isRemoved(caller.node()));
+    rpcServer.refuseNonMembers(caller ->
+        caller.site().equals(settings.site()) && !context.topology().isMember(caller.node()));
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
     projectDirectory = new ProjectDirectory(this, localCatalog);
@@ -247,6 +247,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public ProjectView catalog() {
     return catalog.get();
+  }
+
+  @Override
+  public ProjectView staleCatalog() {
+    return catalog.getStale();
   }
 
   @Override

@@ -68,6 +68,9 @@ public interface SiteCluster {
    */
   ProjectView catalog();
 
+  /** Like {@link #catalog}, but of any age, so it needs no other node. */
+  ProjectView staleCatalog();
+
   /** Returns {@link #catalog} once it has every write acknowledged before the call. */
   @CanIgnoreReturnValue
   ProjectView syncCatalog();

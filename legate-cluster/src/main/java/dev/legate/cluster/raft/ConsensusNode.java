@@ -232,9 +232,9 @@ public final class ConsensusNode implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request)
       throws IOException {
-    if (peers.isRemoved(callerNode)) {
+    if (!peers.isMember(callerNode)) {
       throw new IOException(
-          "node %s was removed from site %s".formatted(callerNode, settings.site()));
+          "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }
     int groupId = request.groupId();
     return switch (request.operation()) {

@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import dev.legate.cluster.NodeAddress;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -8,8 +9,11 @@ import java.util.Optional;
 public interface PeerDirectory {
   Optional<NodeAddress> findAddress(String node);
 
-  /** Returns whether {@code node} has left the site, which revokes its certificate. */
-  boolean isRemoved(String node);
+  /** Returns whether {@code node} belongs to the site. Any other node's certificate is refused. */
+  boolean isMember(String node);
+
+  /** Notes the members of a group that a peer named, which may have joined the site recently. */
+  void addReportedMembers(Collection<String> nodes);
 
   /** Returns the nodes to ask about a group. Their answers name the actual members. */
   List<String> listExpectedMembers(int groupId);

@@ -83,8 +83,9 @@ final class StatusPoll {
 
   private void addStatus(MemberStatus status) {
     statuses.put(status.getNode(), status);
-    nodes.addAll(status.getMembersList());
-    nodes.addAll(status.getOldMembersList());
+    Set<String> members = Quorums.listAllMembers(status);
+    nodes.addAll(members);
+    consensus.peers().addReportedMembers(members);
   }
 
   private void requestStatus(String node) {

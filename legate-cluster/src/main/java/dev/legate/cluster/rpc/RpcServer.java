@@ -58,7 +58,7 @@ public final class RpcServer implements AutoCloseable {
 
   private final String site;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
-  private final List<Predicate<NodeIdentity>> removalChecks = new CopyOnWriteArrayList<>();
+  private final List<Predicate<NodeIdentity>> membershipChecks = new CopyOnWriteArrayList<>();
   private final Server server;
 
   public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
@@ -103,9 +103,11 @@ public final class RpcServer implements AutoCloseable {
         method.name());
   }
 
-  /** Refuses every later call from a node for which {@code isRemoved} holds. It must not block. */
-  public void refuseRemovedNodes(Predicate<NodeIdentity> isRemoved) {
-    removalChecks.add(isRemoved);
+  /**
+   * Refuses every later call from a node for which {@code isNonMember} holds. It must not block.
+   */
+  public void refuseNonMembers(Predicate<NodeIdentity> isNonMember) {
+    membershipChecks.add(isNonMember);
   }
 
   public void start() throws IOException {
@@ -136,11 +138,12 @@ public final class RpcServer implements AutoCloseable {
     } catch (SSLPeerUnverifiedException e) {
       return rejectCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
     }
-    if (removalChecks.stream().anyMatch(isRemoved -> isRemoved.test(caller))) {
+    if (membershipChecks.stream().anyMatch(isNonMember -> isNonMember.test(caller))) {
       return rejectCall(
           call,
           Status.PERMISSION_DENIED.withDescription(
-              "node %s was removed from site %s".formatted(caller.node(), caller.site())));
+              "node %s was removed from site %s or never added"
+                  .formatted(caller.node(), caller.site())));
     }
     if (!method.otherSitesAllowed() && !caller.site().equals(site)) {
       return rejectCall(

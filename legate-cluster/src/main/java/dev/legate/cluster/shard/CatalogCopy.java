@@ -24,6 +24,10 @@ public final class CatalogCopy {
     return !validUntil.isExpired();
   }
 
+  public ProjectView getStale() {
+    return view;
+  }
+
   public ProjectView get() {
     return isCurrent() ? view : sync();
   }
@@ -33,7 +37,7 @@ public final class CatalogCopy {
     // The copy is known to be as new as the start of the read, not its end.
     Deadline expiry = Deadline.after(context.config().maxCatalogStaleness());
     metadataShard.sync();
-    context.topology().reload();
+    context.topology().reloadCurrent();
     synchronized (this) {
       if (expiry.compareTo(validUntil) > 0) {
         validUntil = expiry;

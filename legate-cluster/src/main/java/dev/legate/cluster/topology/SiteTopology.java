@@ -13,11 +13,13 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's copy of the topology, completed by the addresses in its own settings. */
 public final class SiteTopology implements PeerDirectory {
@@ -25,6 +27,10 @@ public final class SiteTopology implements PeerDirectory {
 
   private final Map<String, NodeAddress> configuredNodes = new LinkedHashMap<>();
   private final ProjectView localCatalog;
+
+  /** Lets an outdated copy accept the log entries of a leader that it does not list yet. */
+  private final Set<String> reportedMembers = ConcurrentHashMap.newKeySet();
+
   private volatile Topology topology;
 
   public SiteTopology(NodeSettings settings, ProjectView localCatalog) {
@@ -78,6 +84,12 @@ public final class SiteTopology implements PeerDirectory {
     topology = read(localCatalog);
   }
 
+  /** Like {@link #reload}, for a copy that is known to be current and so lists every member. */
+  public void reloadCurrent() {
+    reload();
+    reportedMembers.clear();
+  }
+
   /** Returns a placement without members for a shard that this copy does not have. */
   public ShardPlacement getPlacement(int shardId) {
     Topology current = topology;
@@ -101,8 +113,15 @@ public final class SiteTopology implements PeerDirectory {
   }
 
   @Override
-  public boolean isRemoved(String node) {
-    return topology.getRemovedNodesList().contains(node);
+  public boolean isMember(String node) {
+    Topology current = topology;
+    return Placements.findNode(current, node).isPresent()
+        || (!isRemoved(node) && (reportedMembers.contains(node) || current.getNodesCount() == 0));
+  }
+
+  @Override
+  public void addReportedMembers(Collection<String> nodes) {
+    reportedMembers.addAll(nodes);
   }
 
   @Override
@@ -114,5 +133,9 @@ public final class SiteTopology implements PeerDirectory {
       nodes.removeIf(this::isRemoved);
     }
     return List.copyOf(nodes);
+  }
+
+  private boolean isRemoved(String node) {
+    return topology.getRemovedNodesList().contains(node);
   }
 }

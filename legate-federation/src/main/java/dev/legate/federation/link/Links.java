@@ -1,6 +1,8 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
@@ -43,8 +45,8 @@ public final class Links {
     site.cluster().rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
     site.cluster()
         .rpcServer()
-        .refuseRemovedNodes(
-            caller -> linksByPeer.values().stream().anyMatch(link -> link.reportsRemoval(caller)));
+        .refuseNonMembers(caller ->
+            linksByPeer.values().stream().anyMatch(link -> link.reportsNonMember(caller)));
   }
 
   public void start() {
@@ -184,6 +186,7 @@ public final class Links {
         .setReady(site.cluster().isReady() && site.tasks().isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
         .addAllRemovedNodes(site.cluster().listRemovedNodes())
+        .addAllMemberNodes(Lists.transform(site.cluster().listNodes(), NodeAddress::name))
         .setRetired(site.topology().listRetiredSites().contains(caller.site()))
         .build();
   }

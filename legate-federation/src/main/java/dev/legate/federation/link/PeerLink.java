@@ -29,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,9 @@ public final class PeerLink {
 
   /** Expires before the link times out, so that a relay is ready by then. */
   private volatile Deadline directReplyDeadline;
+
+  /** Empty until a ready node of the peer has answered. */
+  private volatile Set<String> memberNodes = Set.of();
 
   private volatile boolean relayed;
   private volatile boolean closed;
@@ -145,8 +149,10 @@ public final class PeerLink {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
-  boolean reportsRemoval(NodeIdentity node) {
-    return node.site().equals(peer) && removedNodes.contains(node.node());
+  boolean reportsNonMember(NodeIdentity node) {
+    return node.site().equals(peer)
+        && (removedNodes.contains(node.node())
+            || (!memberNodes.isEmpty() && !memberNodes.contains(node.node())));
   }
 
   boolean reportsRetirement() {
@@ -256,6 +262,15 @@ public final class PeerLink {
   private synchronized void recordContact() {
     lastContactTime = site.clock().instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
+    Set<String> reportedMembers =
+        streamContacts()
+            .map(Contact::reply)
+            .filter(HeartbeatReply::getReady)
+            .flatMap(reply -> reply.getMemberNodesList().stream())
+            .collect(Collectors.toSet());
+    if (!reportedMembers.isEmpty()) {
+      memberNodes = reportedMembers;
+    }
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
     OptionalDouble secondsPerByte =
         streamContacts()

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Refusal.Code;
@@ -82,7 +83,23 @@ public final class Authenticator {
     return catalog.findInSite(view -> resolveCredential(view, credential));
   }
 
+  /** Like {@link #authenticateHeader}, but misses the revocations that {@code copy} lacks. */
+  public Optional<Principal> authenticateHeaderInCopy(
+      @Nullable String authorization, ProjectView copy) {
+    return Optional.ofNullable(authorization)
+        .flatMap(Authenticator::extractToken)
+        .map(token ->
+            Credential.newBuilder().setTokenHash(Secrets.hashSecret(token.strip())).build())
+        .flatMap(credential -> resolveInCatalog(new CatalogView(copy), credential))
+        .filter(principal -> !LocalSuspensions.isSuspended(copy.local(), principal.id()));
+  }
+
   private Optional<Principal> resolveCredential(CatalogView view, Credential credential) {
+    return resolveInCatalog(view, credential)
+        .filter(principal -> !suspensions.isSuspended(principal.id()));
+  }
+
+  private Optional<Principal> resolveInCatalog(CatalogView view, Credential credential) {
     Optional<Principal> principal =
         switch (credential.getKindCase()) {
           case TOKEN_HASH ->
@@ -100,8 +117,7 @@ public final class Authenticator {
                   .map(user -> new Principal(user, TokenScope.ALL, credential));
           case KIND_NOT_SET -> Optional.empty();
         };
-    return principal.filter(
-        found -> !found.user().getSuspended() && !suspensions.isSuspended(found.id()));
+    return principal.filter(found -> !found.user().getSuspended());
   }
 
   private boolean isExpired(long expiresAtMillis) {

@@ -5,6 +5,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
@@ -57,7 +58,11 @@ public final class LocalSuspensions {
   }
 
   public boolean isSuspended(long userId) {
-    return catalog.local().find(KEY_PREFIX + userId).isPresent();
+    return isSuspended(catalog.local(), userId);
+  }
+
+  static boolean isSuspended(LocalView local, long userId) {
+    return local.find(KEY_PREFIX + userId).isPresent();
   }
 
   public List<String> listLogins(Principal caller) {

@@ -55,6 +55,7 @@ public final class HttpServer implements AutoCloseable {
       Routes routes,
       AccessControl accessControl,
       SiteCluster cluster,
+      DownloadLimiter downloads,
       MeterRegistry meters)
       throws IOException {
     this.config = config;
@@ -68,7 +69,10 @@ public final class HttpServer implements AutoCloseable {
                 .createSslContext();
     Dispatcher dispatcher =
         new Dispatcher(
-            config, accessControl, new NodeProxy(cluster, config.idleTimeout(), meters), meters);
+            config,
+            accessControl,
+            new NodeProxy(cluster, downloads, config.idleTimeout(), meters),
+            meters);
     javalin =
         Javalin.create(javalinConfig -> {
           configureServer(javalinConfig);

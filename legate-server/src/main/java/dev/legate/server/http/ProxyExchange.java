@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
 /** Sends a client's request to another node, and that node's response to the client. */
 final class ProxyExchange {
   private final RequestContext request;
+  private final @Nullable DownloadLimiter downloads;
   private final Duration idleTimeout;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
 
-  ProxyExchange(RequestContext request, Duration idleTimeout) {
+  /** {@code downloads} is null for a write, whose response must not be replaced by a refusal. */
+  ProxyExchange(RequestContext request, @Nullable DownloadLimiter downloads, Duration idleTimeout) {
     this.request = request;
+    this.downloads = downloads;
     this.idleTimeout = idleTimeout;
   }
 
@@ -70,10 +73,16 @@ final class ProxyExchange {
       sendBody(stream);
       reply = receivePart(stream);
     }
-    copyResponsePart(reply);
-    while (!reply.getLast()) {
-      reply = receivePart(stream);
+    // A response of one part leaves nothing in the stream's buffer.
+    try (var _ =
+        downloads == null || reply.getLast()
+            ? null
+            : downloads.acquirePermit(request.principal().login())) {
       copyResponsePart(reply);
+      while (!reply.getLast()) {
+        reply = receivePart(stream);
+        copyResponsePart(reply);
+      }
     }
     return true;
   }

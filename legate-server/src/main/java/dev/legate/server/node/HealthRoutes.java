@@ -1,7 +1,10 @@
 package dev.legate.server.node;
 
+import dev.legate.cluster.SiteCluster;
+import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.CredentialScheme;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -9,10 +12,20 @@ import java.util.function.BooleanSupplier;
 
 /** The endpoints for load balancers and Prometheus. */
 final class HealthRoutes {
+  private final CredentialScheme staleTokens;
   private final BooleanSupplier readiness;
   private final PrometheusMeterRegistry meters;
 
-  HealthRoutes(BooleanSupplier readiness, PrometheusMeterRegistry meters) {
+  HealthRoutes(
+      BooleanSupplier readiness,
+      SiteCluster cluster,
+      Authenticator authenticator,
+      PrometheusMeterRegistry meters) {
+    // Operators need metrics most when the node cannot confirm that its catalog is current.
+    this.staleTokens =
+        request ->
+            authenticator.authenticateHeaderInCopy(
+                request.http().header("Authorization"), cluster.staleCatalog());
     this.readiness = readiness;
     this.meters = meters;
   }
@@ -20,7 +33,9 @@ final class HealthRoutes {
   void register(Routes routes) {
     routes.get("/healthz", AccessRule.PUBLIC, request -> request.http().result("ok\n"));
     routes.get("/readyz", AccessRule.PUBLIC, this::reportReadiness);
-    routes.get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);
+    routes
+        .withCredentialScheme(staleTokens)
+        .get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);
   }
 
   private void reportReadiness(RequestContext request) {

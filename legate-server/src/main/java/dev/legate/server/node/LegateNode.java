@@ -12,6 +12,7 @@ import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
+import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsModule;
@@ -131,11 +132,13 @@ public final class LegateNode implements AutoCloseable {
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, clock));
 
     new ClusterRoutes(cluster).register(routes);
-    new HealthRoutes(() -> !stopping && cluster.isReady(), meters).register(routes);
+    new HealthRoutes(() -> !stopping && cluster.isReady(), cluster, catalog.authenticator(), meters)
+        .register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
     new TransferRoutes(federation).register(routes);
+    DownloadLimiter downloads = new DownloadLimiter();
     Optional<SshModule> ssh =
         Optional.ofNullable(config.ssh())
             .map(settings ->
@@ -144,6 +147,7 @@ public final class LegateNode implements AutoCloseable {
                         settings,
                         config.formatBaseUrl(),
                         cluster,
+                        downloads,
                         catalog,
                         git,
                         lfs.tickets(),
@@ -162,7 +166,13 @@ public final class LegateNode implements AutoCloseable {
     HttpServer http =
         closeOnStop(
             new HttpServer(
-                config.http(), config::formatSshBaseUrl, routes, accessControl, cluster, meters));
+                config.http(),
+                config::formatSshBaseUrl,
+                routes,
+                accessControl,
+                cluster,
+                downloads,
+                meters));
     AtomicBoolean listening = new AtomicBoolean();
     cluster.deferLeadershipUntil(listening::get);
     cluster.start();

@@ -15,6 +15,7 @@ import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
 import dev.legate.server.git.PushOrigin;
+import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
@@ -39,6 +40,7 @@ final class GitSessions {
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
 
   private final SiteCluster cluster;
+  private final DownloadLimiter downloads;
   private final CatalogModule catalog;
   private final GitModule git;
   private final String baseUrl;
@@ -46,11 +48,13 @@ final class GitSessions {
 
   GitSessions(
       SiteCluster cluster,
+      DownloadLimiter downloads,
       CatalogModule catalog,
       GitModule git,
       String baseUrl,
       Duration idleTimeout) {
     this.cluster = cluster;
+    this.downloads = downloads;
     this.catalog = catalog;
     this.git = git;
     this.baseUrl = baseUrl;
@@ -69,8 +73,14 @@ final class GitSessions {
 
   void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
     ProjectAccess access = authorize(session);
-    if (!ProjectHolders.forwardUnlessLocal(
-        cluster, access, _ -> 0, node -> tryRelay(node, session, input, output))) {
+    ProjectHolders.Forwarder forwarder =
+        node -> {
+          try (var _ =
+              session.getPush() ? null : downloads.acquirePermit(access.principal().login())) {
+            return tryRelay(node, session, input, output);
+          }
+        };
+    if (!ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, forwarder)) {
       serveLocally(access, session, input, output);
     }
   }

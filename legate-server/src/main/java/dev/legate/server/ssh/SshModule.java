@@ -4,6 +4,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsTickets;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,12 +26,13 @@ public final class SshModule implements AutoCloseable {
       SshConfig config,
       String baseUrl,
       SiteCluster cluster,
+      DownloadLimiter downloads,
       CatalogModule catalog,
       GitModule git,
       LfsTickets tickets,
       MeterRegistry meters) {
     hostKey = HostKey.memoize(catalog.catalog());
-    var sessions = new GitSessions(cluster, catalog, git, baseUrl, config.idleTimeout());
+    var sessions = new GitSessions(cluster, downloads, catalog, git, baseUrl, config.idleTimeout());
     listener =
         new SshListener(
             config,

@@ -147,10 +147,13 @@ class NodeLifecycleTest {
   }
 
   @Test
-  void stalledDownloadsExhaustNoMemoryAndLogNoError(@TempDir Path directory) throws IOException {
+  void stalledDownloadsAreLimitedExhaustNoMemoryAndLogNoError(@TempDir Path directory)
+      throws IOException {
     int fileMebibytes = 16;
-    int downloadCount = 4 * HEAP_MEBIBYTES / fileMebibytes;
-    TestProject project = cluster.createProject(user);
+    int minAdmittedCount = 4 * HEAP_MEBIBYTES / fileMebibytes;
+    int downloadCount = HEAP_MEBIBYTES / 2;
+    TestUser otherUser = cluster.createUser("asha");
+    TestProject project = cluster.createProject(user, otherUser);
     StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
     git.commitFile("large.bin", createRandomBytes(fileMebibytes << 20), "Add a large file");
     git.run("push", "origin", "main");
@@ -166,13 +169,16 @@ class NodeLifecycleTest {
     TestNode proxy = findProxyingNode(project);
 
     try (Closer sockets = Closer.create()) {
+      List<String> statuses = new ArrayList<>();
       for (int i = 0; i < downloadCount; i++) {
         Socket socket = sockets.register(new Socket(proxy.url().getHost(), proxy.url().getPort()));
         socket.getOutputStream().write(request.getBytes(US_ASCII));
-        assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+        statuses.add(new String(socket.getInputStream().readNBytes(12), US_ASCII).substring(9));
       }
+      assertThat(statuses.subList(0, minAdmittedCount)).containsOnly("200");
+      assertThat(statuses).containsOnly("200", "429");
       assertThat(
-              StockGit.clone(directory.resolve("clone"), proxy.remoteUrl(user, project))
+              StockGit.clone(directory.resolve("clone"), proxy.remoteUrl(otherUser, project))
                   .resolveRevision("HEAD"))
           .isEqualTo(git.resolveRevision("HEAD"));
     }
@@ -183,6 +189,7 @@ class NodeLifecycleTest {
         .until(() ->
             Files.readAllLines(log).stream().filter(line -> line.contains(path)).count()
                 == downloadCount);
+    StockGit.clone(directory.resolve("later-clone"), proxy.remoteUrl(user, project)).run("fsck");
     for (TestNode node : cluster.nodes()) {
       assertThat(cluster.process(node).getLogFile())
           .content()
