@@ -17,6 +17,7 @@ import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.pack.TieredObjectReader;
+import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -61,6 +62,13 @@ public final class ProjectObjects {
 
   public FileStore files() {
     return new FileStore(source);
+  }
+
+  /** Returns the size of this node's packs and hot objects. Other nodes pack them differently. */
+  public long computeSizeBytes() {
+    ObjectManifest manifest = new ObjectTables(shard.getObjectReader(), projectId).getManifest();
+    return manifest.getHotBytes()
+        + manifest.getPacksList().stream().mapToLong(PackInfo::getSize).sum();
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.legate.core.proto.RefState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -85,6 +86,16 @@ public final class RefView {
   public void forEachWrittenName(Consumer<String> visitor) {
     tables.forEach(REFS, ref -> visitor.accept(ref.getName()));
     tables.forEach(DELETED_REFS, ref -> visitor.accept(ref.getName()));
+  }
+
+  /** Returns the time of the latest update or deletion, or 0, at the cost of a scan. */
+  public long computeLastUpdateTime() {
+    AtomicLong latestMillis = new AtomicLong();
+    for (Table<RefState> table : List.of(REFS, DELETED_REFS)) {
+      tables.forEach(
+          table, ref -> latestMillis.accumulateAndGet(ref.getUpdatedAtMillis(), Math::max));
+    }
+    return latestMillis.get();
   }
 
   /** Returns an existing ref that is a directory of {@code name}, or lies in that directory. */

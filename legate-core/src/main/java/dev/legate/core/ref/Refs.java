@@ -14,6 +14,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
@@ -119,6 +120,7 @@ public final class Refs {
     context.updateState(state ->
         state
             .setRefGeneration(state.getRefGeneration() + 1)
+            .setPushedAtMillis(computePushTime(context, state))
             .setRefChecksum(
                 toggleInChecksum(toggleInChecksum(state.getRefChecksum(), previous), next)));
   }
@@ -131,6 +133,18 @@ public final class Refs {
             RefView.REVIEW_REFS,
             Key.of(name),
             RefState.newBuilder().setName(name).setObjectId(objectId).build());
+  }
+
+  /** Counts a new revision as a push, because one to {@code refs/for/} has no ref change. */
+  public static void advancePushTime(ChangeContext context) {
+    context.updateState(state -> state.setPushedAtMillis(computePushTime(context, state)));
+  }
+
+  /** A maximum, because sites apply concurrent records in different orders. */
+  private static long computePushTime(ChangeContext context, ProjectState.Builder state) {
+    return context.record().getFormatVersion() >= 3
+        ? Math.max(state.getPushedAtMillis(), context.record().getTimeMillis())
+        : state.getPushedAtMillis();
   }
 
   /** Prevents {@code x} and {@code x/y} from both existing, even when two sites create them. */

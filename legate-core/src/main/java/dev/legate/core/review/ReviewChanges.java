@@ -134,6 +134,7 @@ final class ReviewChanges {
     putIndexKey(ReviewIndex.byHead(headId).add(number));
     Refs.putReviewRef(context, Reviews.formatHeadRef(number), headId);
     Refs.putReviewRef(context, Reviews.formatRevisionRef(number, revision.getNumber()), headId);
+    Refs.advancePushTime(context);
   }
 
   private void applyComment(Comment comment) {

@@ -3,7 +3,6 @@ package dev.legate.server.audit;
 import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Longs;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
@@ -17,6 +16,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,9 +38,9 @@ public final class AuditLog {
   public record Query(long before, String actor, boolean flaggedOnly, int limit) {
     public static Query from(RequestContext request) {
       return new Query(
-          request.queryParam("before").map(Longs::tryParse).orElse(Long.MAX_VALUE),
+          Parameters.readLong(request, "before").orElse(Long.MAX_VALUE),
           request.queryParam("actor").orElse(""),
-          request.queryParam("flagged").map(Boolean::parseBoolean).orElse(false),
+          Parameters.readBoolean(request, "flagged").orElse(false),
           request.page().size());
     }
 

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.blame.BlameGenerator;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
@@ -194,6 +195,20 @@ public final class BrowseService {
   /** Compares {@code head} with {@code base}, as {@code git log base...head} does. */
   public Comparison compareCommits(Repository repository, ObjectId base, ObjectId head)
       throws IOException {
+    return compareCommits(
+        repository,
+        base,
+        head,
+        ahead -> ahead.subList(Math.max(0, ahead.size() - MAX_COMPARE_COMMITS), ahead.size()));
+  }
+
+  /**
+   * {@code selector} gets the commits that only {@code head} has, oldest first, and returns those
+   * to list.
+   */
+  public Comparison compareCommits(
+      Repository repository, ObjectId base, ObjectId head, UnaryOperator<List<RevCommit>> selector)
+      throws IOException {
     try (RevWalk walk = new RevWalk(repository)) {
       walk.setRetainBody(false);
       RevCommit baseCommit = walk.parseCommit(base);
@@ -206,15 +221,12 @@ public final class BrowseService {
       walk.sort(RevSort.TOPO);
       List<RevCommit> ahead = RevWalkUtils.find(walk, headCommit, baseCommit);
       List<CommitInfo> commits = new ArrayList<>();
-      for (RevCommit commit : ahead.subList(0, Math.min(ahead.size(), MAX_COMPARE_COMMITS))) {
+      for (RevCommit commit : selector.apply(ahead.reversed())) {
         walk.parseBody(commit);
         commits.add(CommitInfo.from(commit));
       }
       return new Comparison(
-          mergeBases.isEmpty() ? null : mergeBases.getFirst(),
-          ahead.size(),
-          behindCount,
-          commits.reversed());
+          mergeBases.isEmpty() ? null : mergeBases.getFirst(), ahead.size(), behindCount, commits);
     }
   }
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * How a head commit relates to a base commit.
  *
  * @param mergeBase null if the histories are unrelated
- * @param commits the newest {@link BrowseService#MAX_COMPARE_COMMITS} commits that only the head
- *     has, oldest first
+ * @param commits a selection of the commits that only the head has, oldest first; by default the
+ *     newest {@link BrowseService#MAX_COMPARE_COMMITS}
  */
 public record Comparison(
     @Nullable ObjectId mergeBase, int aheadCount, int behindCount, List<CommitInfo> commits) {}

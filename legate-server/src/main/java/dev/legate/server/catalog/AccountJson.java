@@ -93,7 +93,9 @@ final class AccountJson {
         .put("members_url", url + "/members{/member}")
         .put("repositories_url", url + "/repos")
         .put("created_at", formatTime(team.getCreatedAtMillis()))
-        .put("updated_at", formatTime(team.getCreatedAtMillis()))
+        .put(
+            "updated_at",
+            formatTime(Math.max(team.getCreatedAtMillis(), team.getUpdatedAtMillis())))
         .putNull("parent");
   }
 
@@ -151,7 +153,9 @@ final class AccountJson {
   private static ObjectNode putProfileFields(ObjectNode profile, Account account) {
     return profile
         .put("created_at", formatTime(account.getCreatedAtMillis()))
-        .put("updated_at", formatTime(account.getCreatedAtMillis()))
+        .put(
+            "updated_at",
+            formatTime(Math.max(account.getCreatedAtMillis(), account.getUpdatedAtMillis())))
         .put("followers", 0)
         .put("following", 0)
         .put("public_gists", 0)

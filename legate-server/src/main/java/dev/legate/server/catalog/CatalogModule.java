@@ -24,6 +24,7 @@ public final class CatalogModule implements AutoCloseable {
   private final UserService users;
   private final OrganizationService organizations;
   private final ProjectService projects;
+  private final ProjectStatisticsReader statistics;
   private final ProtectionService protection;
   private final CatalogMaintenance maintenance;
   private final Clock clock;
@@ -49,6 +50,7 @@ public final class CatalogModule implements AutoCloseable {
     organizations = new OrganizationService(catalog);
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     projects = new ProjectService(catalog, federation, closer);
+    statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(cluster, federation);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
     oidc =
@@ -102,9 +104,10 @@ public final class CatalogModule implements AutoCloseable {
     new UserRoutes(catalog, users, suspensions).register(routes);
     new CredentialRoutes(catalog, users, sessions).register(routes);
     new OrganizationRoutes(catalog, organizations).register(routes);
-    new TeamRoutes(catalog, organizations, projects).register(routes);
-    new ProjectRoutes(catalog, projects).register(routes);
-    new ProjectListRoutes(catalog, projects).register(routes);
+    ProjectResponses responses = new ProjectResponses(catalog, statistics);
+    new TeamRoutes(catalog, organizations, projects, responses).register(routes);
+    new ProjectRoutes(catalog, projects, responses).register(routes);
+    new ProjectListRoutes(catalog, projects, statistics, responses).register(routes);
     new CollaboratorRoutes(catalog, projects).register(routes);
   }
 

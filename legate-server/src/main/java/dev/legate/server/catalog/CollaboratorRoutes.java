@@ -13,8 +13,10 @@ import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +68,31 @@ final class CollaboratorRoutes {
               user -> view.findMembership(user.getId(), project.getOwnerId(), 0).isEmpty();
           default -> throw HttpError.invalid("affiliation must be all, direct or outside");
         };
+    // The names and levels of GitHubJson.renderPermissions.
+    Permission minimum =
+        Parameters.readChoice(
+                request,
+                "permission",
+                Map.of(
+                    "pull",
+                    Permission.READ,
+                    "triage",
+                    Permission.WRITE,
+                    "push",
+                    Permission.WRITE,
+                    "maintain",
+                    Permission.ADMIN,
+                    "admin",
+                    Permission.ADMIN))
+            .orElse(Permission.NONE);
+    ProjectPermissions permissions = new ProjectPermissions(view);
     request.respondPage(
-        new ProjectPermissions(view).streamCollaborators(project).filter(filter),
+        permissions
+            .streamCollaborators(project)
+            .filter(filter)
+            .filter(user ->
+                minimum == Permission.NONE
+                    || permissions.getPermission(user, project).includes(minimum)),
         user -> renderCollaborator(request, user));
   }
 

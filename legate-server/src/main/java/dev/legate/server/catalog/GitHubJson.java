@@ -10,9 +10,11 @@ import com.google.common.collect.ImmutableMap;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.catalog.proto.ProjectStatistics;
 import dev.legate.server.http.RequestContext;
 import java.time.Instant;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /** Renders accounts and projects with every field that GitHub's schemas require. */
 public final class GitHubJson {
@@ -141,8 +143,13 @@ public final class GitHubJson {
         .put("site_admin", false);
   }
 
-  /** Renders a "full repository", without the caller's permissions. */
-  public ObjectNode renderRepository(Project project, Account owner) {
+  /**
+   * Renders a "full repository", without the caller's permissions.
+   *
+   * @param statistics null if the project's shard is unavailable
+   */
+  public ObjectNode renderRepository(
+      Project project, Account owner, @Nullable ProjectStatistics statistics) {
     String url = getApiUrl(project);
     String htmlUrl = getHtmlUrl(project);
     String fullName = project.getOwnerLogin() + "/" + project.getName();
@@ -166,13 +173,20 @@ public final class GitHubJson {
             .put("ssh_url", sshBaseUrl + "/" + fullName + ".git")
             .put("created_at", formatTime(project.getCreatedAtMillis()))
             .put("updated_at", formatTime(project.getUpdatedAtMillis()))
-            // The catalog is off the push path, so it does not know the time of the last push.
-            .put("pushed_at", formatTime(project.getUpdatedAtMillis()));
+            .put(
+                "pushed_at",
+                statistics == null ? null : formatTime(getPushTime(project, statistics)))
+            .put("size", statistics == null ? null : Math.ceilDiv(statistics.getSizeBytes(), 1024));
     json.set("owner", renderUser(owner));
     project.getTopicsList().forEach(json.putArray("topics")::add);
     REPOSITORY_COLLECTIONS.forEach(name -> json.put(name + "_url", url + "/" + name));
     REPOSITORY_URL_TEMPLATES.forEach((field, suffix) -> json.put(field, url + suffix));
     return putAbsentFeatures(json);
+  }
+
+  /** As on GitHub, a project without a push reports the time of its creation. */
+  static long getPushTime(Project project, ProjectStatistics statistics) {
+    return Math.max(project.getCreatedAtMillis(), statistics.getPushedAtMillis());
   }
 
   private static ObjectNode putAbsentFeatures(ObjectNode repository) {
@@ -190,7 +204,6 @@ public final class GitHubJson {
         .put("network_count", 0)
         .put("open_issues", 0)
         .put("open_issues_count", 0)
-        .put("size", 0)
         .put("stargazers_count", 0)
         .put("subscribers_count", 0)
         .put("watchers", 0)

@@ -26,18 +26,18 @@ final class MetaRoutes {
       ImmutableMap.<String, String>builder()
           .put("authorizations_url", "/authorizations")
           .put("current_user_url", "/user")
-          .put("current_user_repositories_url", "/user/repos{?type,page,per_page}")
-          .put("issue_search_url", "/search/issues?q={query}{&page,per_page}")
+          .put("current_user_repositories_url", "/user/repos{?type,page,per_page,sort}")
+          .put("issue_search_url", "/search/issues?q={query}{&page,per_page,sort,order}")
           .put("keys_url", "/user/keys")
           .put("organization_url", "/orgs/{org}")
-          .put("organization_repositories_url", "/orgs/{org}/repos{?type,page,per_page}")
+          .put("organization_repositories_url", "/orgs/{org}/repos{?type,page,per_page,sort}")
           .put("organization_teams_url", "/orgs/{org}/teams")
           .put("rate_limit_url", "/rate_limit")
           .put("repository_url", "/repos/{owner}/{repo}")
-          .put("repository_search_url", "/search/repositories?q={query}{&page,per_page}")
+          .put("repository_search_url", "/search/repositories?q={query}{&page,per_page,sort,order}")
           .put("user_url", "/users/{user}")
           .put("user_organizations_url", "/user/orgs")
-          .put("user_repositories_url", "/users/{user}/repos{?type,page,per_page}")
+          .put("user_repositories_url", "/users/{user}/repos{?type,page,per_page,sort}")
           .buildOrThrow();
 
   private final Clock clock;

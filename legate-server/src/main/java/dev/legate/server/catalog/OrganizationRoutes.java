@@ -13,8 +13,10 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** REST routes for organizations and their members. */
@@ -76,7 +78,7 @@ final class OrganizationRoutes {
     request.respondPage(
         catalog
             .syncView()
-            .streamAccounts(QueryParameters.readSince(request))
+            .streamAccounts(Parameters.readSinceId(request))
             .filter(account -> account.getType() == Account.Type.ORGANIZATION),
         new AccountJson(request)::renderOrganization);
   }
@@ -92,6 +94,16 @@ final class OrganizationRoutes {
   }
 
   private void updateOrganization(RequestContext request) {
+    Parameters.rejectFieldValue(
+        request,
+        "false",
+        List.of(
+            "members_can_create_repositories",
+            "members_can_create_internal_repositories",
+            "members_can_create_private_repositories"));
+    Parameters.rejectFieldValue(
+        request, "none", List.of("members_allowed_repository_creation_type"));
+    Parameters.rejectFields(request, "web_commit_signoff_required");
     OrganizationUpdate body = request.readBody(OrganizationUpdate.class);
     String permission = body.defaultRepositoryPermission();
     Account updated =
@@ -105,7 +117,10 @@ final class OrganizationRoutes {
   }
 
   private void listMembers(RequestContext request) {
-    String role = request.queryParam("role").orElse("all");
+    // Second factors are the identity provider's concern.
+    Parameters.readChoice(request, "filter", List.of("all"));
+    String role =
+        Parameters.readChoice(request, "role", List.of("all", "admin", "member")).orElse("all");
     GitHubJson json = GitHubJson.from(request);
     request.respondPage(
         organizations

@@ -6,8 +6,10 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.http.Parameters;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -51,12 +53,23 @@ public final class ProjectQuery {
       case "repo:" -> project -> CatalogNames.formatFullName(project).equalsIgnoreCase(value);
       case "topic:" -> project -> project.getTopicsList().contains(value);
       case "-topic:" -> project -> !project.getTopicsList().contains(value);
-      case "is:" ->
-          project ->
-              (project.getVisibility() == Project.Visibility.PRIVATE) == value.equals("private");
-      case "archived:" ->
-          project -> (project.getLifecycle() == Project.Lifecycle.ARCHIVED) == value.equals("true");
-      case "fork:" -> _ -> !value.equals("only");
+      case "is:" -> {
+        boolean isPrivate =
+            Parameters.parseChoice(
+                qualifier, value, Map.of("private", true, "internal", false, "public", false));
+        yield project -> (project.getVisibility() == Project.Visibility.PRIVATE) == isPrivate;
+      }
+      case "archived:" -> {
+        boolean archived =
+            Parameters.parseChoice(qualifier, value, Map.of("true", true, "false", false));
+        yield project -> (project.getLifecycle() == Project.Lifecycle.ARCHIVED) == archived;
+      }
+      case "fork:" -> {
+        boolean includesSources =
+            Parameters.parseChoice(
+                qualifier, value, Map.of("true", true, "false", true, "only", false));
+        yield _ -> includesSources;
+      }
       default ->
           throw new RefusedException(Code.INVALID, "unsupported search qualifier " + qualifier);
     };

@@ -14,6 +14,7 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ProjectRoutes {
   private final Catalog catalog;
   private final ProjectService projects;
+  private final ProjectResponses responses;
 
   private record ProjectSettings(
       @Nullable String owner,
@@ -57,9 +59,10 @@ final class ProjectRoutes {
     }
   }
 
-  ProjectRoutes(Catalog catalog, ProjectService projects) {
+  ProjectRoutes(Catalog catalog, ProjectService projects, ProjectResponses responses) {
     this.catalog = catalog;
     this.projects = projects;
+    this.responses = responses;
   }
 
   void register(Routes routes) {
@@ -73,7 +76,10 @@ final class ProjectRoutes {
     String project = "/api/v3/repos/{owner}/{repo}";
     AccessRule read = AccessRule.projectMetadata(Permission.READ);
     AccessRule admin = AccessRule.projectMetadata(Permission.ADMIN);
-    routes.get(project, read, request -> respondProject(request, 200, readCurrentProject(request)));
+    routes.get(
+        project,
+        read,
+        request -> responses.respondProject(request, 200, readCurrentProject(request)));
     routes.patch(project, admin, this::updateProject);
     routes.delete(project, admin, this::deleteProject);
     routes.post(project + "/transfer", admin, this::transferProject);
@@ -85,7 +91,7 @@ final class ProjectRoutes {
   }
 
   private void createProject(RequestContext request) {
-    ProjectSettings body = request.readBody(ProjectSettings.class);
+    ProjectSettings body = readSettings(request);
     if (body.autoInit()) {
       throw HttpError.invalid("auto_init is not supported; push or create the first file instead");
     }
@@ -100,11 +106,11 @@ final class ProjectRoutes {
             .build();
     ProjectAccess access =
         projects.createProject(request.principal(), settings, request.requestId());
-    respondProject(request, 201, access.project());
+    responses.respondProject(request, 201, access.project());
   }
 
   private void updateProject(RequestContext request) {
-    ProjectSettings body = request.readBody(ProjectSettings.class);
+    ProjectSettings body = readSettings(request);
     UpdateProject.Builder update = UpdateProject.newBuilder();
     Optional.ofNullable(body.name()).ifPresent(update::setName);
     Optional.ofNullable(body.description()).ifPresent(update::setDescription);
@@ -114,7 +120,7 @@ final class ProjectRoutes {
         body.archived() == null
             ? projects.updateProject(request.access(), update, request.requestId())
             : projects.setArchived(request.access(), body.archived(), update, request.requestId());
-    respondProject(request, 200, project);
+    responses.respondProject(request, 200, project);
   }
 
   private void deleteProject(RequestContext request) {
@@ -130,8 +136,9 @@ final class ProjectRoutes {
   }
 
   private void transferProject(RequestContext request) {
+    Parameters.rejectFields(request, "new_name", "team_ids");
     String owner = nullToEmpty(request.readBody(Transfer.class).newOwner());
-    respondProject(
+    responses.respondProject(
         request, 202, projects.transferProject(request.access(), owner, request.requestId()));
   }
 
@@ -146,13 +153,11 @@ final class ProjectRoutes {
   }
 
   private void listDeletedProjects(RequestContext request) {
-    request.respondPage(
-        projects.streamDeletedProjects(request.principal()),
-        new ProjectJson(request, catalog.view())::renderProject);
+    responses.respondPage(request, projects.streamDeletedProjects(request.principal()));
   }
 
   private void restoreProject(RequestContext request) {
-    respondProject(
+    responses.respondProject(
         request,
         200,
         projects.restoreProject(
@@ -164,7 +169,20 @@ final class ProjectRoutes {
     return catalog.syncView().requireProject(request.access().projectId());
   }
 
-  private void respondProject(RequestContext request, int status, Project project) {
-    request.respond(status, new ProjectJson(request, catalog.view()).renderProject(project));
+  /** Refuses GitHub's settings that would add content, grant access or restrict merges. */
+  private static ProjectSettings readSettings(RequestContext request) {
+    Parameters.rejectFields(
+        request,
+        "team_id",
+        "gitignore_template",
+        "license_template",
+        "is_template",
+        "delete_branch_on_merge",
+        "web_commit_signoff_required");
+    Parameters.rejectFieldValue(
+        request,
+        "false",
+        List.of("allow_merge_commit", "allow_squash_merge", "allow_rebase_merge"));
+    return request.readBody(ProjectSettings.class);
   }
 }

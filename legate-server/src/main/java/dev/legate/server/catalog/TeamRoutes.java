@@ -16,8 +16,11 @@ import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +29,22 @@ final class TeamRoutes {
   private final Catalog catalog;
   private final OrganizationService organizations;
   private final ProjectService projects;
+  private final ProjectResponses responses;
 
   private record TeamSettings(
       @Nullable String name, @Nullable String description, @Nullable String externalGroup) {}
 
   private record GrantUpdate(@Nullable String permission) {}
 
-  TeamRoutes(Catalog catalog, OrganizationService organizations, ProjectService projects) {
+  TeamRoutes(
+      Catalog catalog,
+      OrganizationService organizations,
+      ProjectService projects,
+      ProjectResponses responses) {
     this.catalog = catalog;
     this.organizations = organizations;
     this.projects = projects;
+    this.responses = responses;
   }
 
   void register(Routes routes) {
@@ -82,7 +91,7 @@ final class TeamRoutes {
   }
 
   private void createTeam(RequestContext request) {
-    TeamSettings body = request.readBody(TeamSettings.class);
+    TeamSettings body = readSettings(request);
     Team team =
         Team.newBuilder()
             .setOrganizationId(getOrganization(request).getId())
@@ -95,7 +104,7 @@ final class TeamRoutes {
   }
 
   private void updateTeam(RequestContext request) {
-    TeamSettings body = request.readBody(TeamSettings.class);
+    TeamSettings body = readSettings(request);
     UpdateTeam.Builder update = UpdateTeam.newBuilder();
     Optional.ofNullable(body.name()).ifPresent(update::setName);
     Optional.ofNullable(body.description()).ifPresent(update::setDescription);
@@ -120,9 +129,16 @@ final class TeamRoutes {
 
   private void listMembers(RequestContext request) {
     Team team = getTeam(request);
+    // Teams have no maintainers.
+    boolean includesMembers =
+        Parameters.readChoice(
+                request, "role", Map.of("all", true, "member", true, "maintainer", false))
+            .orElse(true);
     GitHubJson json = GitHubJson.from(request);
     request.respondPage(
-        organizations.streamMembers(request.principal(), team.getOrganizationId(), team.getId()),
+        organizations
+            .streamMembers(request.principal(), team.getOrganizationId(), team.getId())
+            .filter(_ -> includesMembers),
         member -> json.renderUser(catalog.view().requireAccount(member.getUserId())));
   }
 
@@ -152,13 +168,13 @@ final class TeamRoutes {
   private void listProjects(RequestContext request) {
     Team team = getTeam(request);
     ProjectPermissions permissions = new ProjectPermissions(catalog.view());
-    request.respondPage(
+    responses.respondPage(
+        request,
         catalog
             .view()
             .streamGrantedProjects(team.getId())
             .filter(project ->
-                permissions.getPermission(request.principal(), project) != Permission.NONE),
-        new ProjectJson(request, catalog.view())::renderProject);
+                permissions.getPermission(request.principal(), project) != Permission.NONE));
   }
 
   private void putGrant(RequestContext request) {
@@ -215,5 +231,12 @@ final class TeamRoutes {
 
   private Account getOrganization(RequestContext request) {
     return catalog.syncView().requireOrganization(request.pathParam("org"));
+  }
+
+  private static TeamSettings readSettings(RequestContext request) {
+    Parameters.rejectFields(
+        request, "maintainers", "repo_names", "parent_team_id", "parent_team_slug", "ldap_dn");
+    Parameters.rejectFieldValue(request, "secret", List.of("privacy"));
+    return request.readBody(TeamSettings.class);
   }
 }

@@ -10,6 +10,7 @@ import dev.legate.core.proto.UpdateAccount;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.RouteHandler;
 import dev.legate.server.http.Routes;
@@ -74,7 +75,7 @@ final class UserRoutes {
     request.respondPage(
         catalog
             .syncView()
-            .streamAccounts(QueryParameters.readSince(request))
+            .streamAccounts(Parameters.readSinceId(request))
             .filter(account -> account.getType() == Account.Type.USER),
         GitHubJson.from(request)::renderUser);
   }

@@ -10,6 +10,7 @@ import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.admin.NodeDescription;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
@@ -90,7 +91,7 @@ public final class ClusterRoutes {
 
   private void removeNode(RequestContext request) {
     String name = request.pathParam("node");
-    nodes.removeNode(name, request.queryParam("force").map(Boolean::parseBoolean).orElse(false));
+    nodes.removeNode(name, Parameters.readBoolean(request, "force").orElse(false));
     logger.info("{} removed the node {}", request.principal().login(), name);
     respondWithNodes(request, 202);
   }

@@ -204,10 +204,18 @@ public final class RequestContext {
 
   /** Responds with the requested page of {@code allItems}, reading one item past its end. */
   public <T> void respondPage(Stream<T> allItems, Function<? super T, ?> toJson) {
+    respondBatchedPage(allItems, items -> items.stream().map(toJson).toList());
+  }
+
+  /**
+   * Like {@link #respondPage(Stream, Function)}, for a renderer that loads data for all items at
+   * once.
+   */
+  public <T> void respondBatchedPage(Stream<T> allItems, Function<List<T>, List<?>> toJson) {
     PageRequest page = page();
     List<T> items = allItems.skip(page.offset()).limit(page.size() + 1L).toList();
     respondSlice(
-        items.stream().limit(page.size()).map(toJson).toList(), items.size() > page.size());
+        toJson.apply(items.stream().limit(page.size()).toList()), items.size() > page.size());
   }
 
   /** Responds with {@code items}, which the caller has already cut to {@link #page()}. */

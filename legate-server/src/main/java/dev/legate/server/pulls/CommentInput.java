@@ -10,6 +10,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
@@ -93,7 +94,7 @@ record CommentInput(
   }
 
   private static Side parseSide(@Nullable String side) {
-    return PullRequests.parseChoice(
+    return Parameters.parseChoice(
         "side", requireNonNullElse(side, "RIGHT"), Map.of("LEFT", Side.OLD, "RIGHT", Side.NEW));
   }
 }

@@ -5,17 +5,20 @@ import static dev.legate.server.pulls.PullRequests.PULL;
 import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.REPOSITORY;
 
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** GitHub's endpoints for issue comments and review comments. */
 public final class CommentRoutes {
@@ -74,15 +77,21 @@ public final class CommentRoutes {
 
   private static void listComments(
       RequestContext request, RenderContext context, Comment.Kind kind) {
-    long sinceMillis = request.queryParam("since").map(CommentRoutes::parseTimeMillis).orElse(0L);
-    List<Comment> comments =
-        context.reviews().listComments(context.getReview(request).getNumber(), kind).stream()
-            .filter(comment ->
-                Math.max(comment.getCreated().getTimeMillis(), comment.getEdited().getTimeMillis())
-                    >= sinceMillis)
-            .toList();
+    long sinceMillis = Parameters.readTimeMillis(request, "since").orElse(0L);
+    boolean byUpdateTime =
+        Parameters.readChoice(request, "sort", Map.of("created", false, "updated", true))
+            .orElse(false);
     boolean descending =
-        request.queryParam("direction").filter("desc"::equalsIgnoreCase).isPresent();
+        Parameters.readOrder(request, "direction").orElse(ScanOrder.ASCENDING)
+            == ScanOrder.DESCENDING;
+    Stream<Comment> selected =
+        context.reviews().listComments(context.getReview(request).getNumber(), kind).stream()
+            .filter(comment -> getUpdateTime(comment) >= sinceMillis);
+    List<Comment> comments =
+        (byUpdateTime
+                ? selected.sorted(Comparator.comparingLong(CommentRoutes::getUpdateTime))
+                : selected)
+            .toList();
     PullRequests.respondPage(
         request,
         descending ? comments.reversed() : comments,
@@ -143,12 +152,7 @@ public final class CommentRoutes {
         .getId();
   }
 
-  private static long parseTimeMillis(String text) {
-    try {
-      return OffsetDateTime.parse(text).toInstant().toEpochMilli();
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw HttpError.invalid(
-          "since must be a time such as 2030-01-31T12:00:00Z, not \"%s\"".formatted(text));
-    }
+  private static long getUpdateTime(Comment comment) {
+    return Math.max(comment.getCreated().getTimeMillis(), comment.getEdited().getTimeMillis());
   }
 }

@@ -10,6 +10,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewService;
@@ -79,6 +80,7 @@ public final class IssueRoutes {
   }
 
   private void editIssue(RequestContext request) {
+    Parameters.rejectFields(request, "assignee", "assignees", "milestone", "type");
     ReviewEdit.Builder edit = request.readBody(PullInput.class).toEdit().toBuilder();
     if (request.readBody(JsonNode.class).hasNonNull("labels")) {
       edit.mergeFrom(readLabels(request).setReplaceLabels(true).build());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,7 @@ record MergeInput(
     MergeOptions.Builder options =
         MergeOptions.newBuilder()
             .setMethod(
-                PullRequests.parseChoice(
+                Parameters.parseChoice(
                     "merge_method", requireNonNullElse(input.mergeMethod, "merge"), methods))
             .setExpectedHeadId(nullToEmpty(input.sha))
             .setCommitTitle(nullToEmpty(input.commitTitle))

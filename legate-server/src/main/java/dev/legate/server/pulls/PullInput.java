@@ -2,6 +2,7 @@ package dev.legate.server.pulls;
 
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.ref.RefNames;
+import dev.legate.server.http.Parameters;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,7 @@ record PullInput(
     Optional.ofNullable(body).ifPresent(edit::setDescription);
     Optional.ofNullable(draft).ifPresent(edit::setDraft);
     if (state != null) {
-      edit.setClosed(
-          PullRequests.parseChoice("state", state, Map.of("open", false, "closed", true)));
+      edit.setClosed(Parameters.parseChoice("state", state, Map.of("open", false, "closed", true)));
     }
     return edit.build();
   }

@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProjectStatisticsReader;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeChecker;
@@ -65,7 +66,10 @@ public final class PullRenderers {
     return new RenderContext(
         new ReviewLinks(json, project),
         Suppliers.memoize(() ->
-            json.renderRepository(project, catalog.view().requireAccount(project.getOwnerId()))),
+            json.renderRepository(
+                project,
+                catalog.view().requireAccount(project.getOwnerId()),
+                ProjectStatisticsReader.readLocal(snapshot.project(), snapshot.objects()))),
         snapshot,
         services,
         mergeChecker);

@@ -11,8 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The paths, access rules and parameter conventions that all review routes share. */
@@ -50,18 +48,6 @@ final class PullRequests {
     return items == null
         ? List.of()
         : items.stream().map(item -> requireField(name + "[]", item)).toList();
-  }
-
-  /** Returns the choice named {@code value}, ignoring case. */
-  static <T> T parseChoice(String name, String value, Map<String, T> choices) {
-    return choices.entrySet().stream()
-        .filter(choice -> choice.getKey().equalsIgnoreCase(value))
-        .map(Map.Entry::getValue)
-        .findFirst()
-        .orElseThrow(() ->
-            HttpError.invalid(
-                "%s must be one of %s, not \"%s\""
-                    .formatted(name, new TreeSet<>(choices.keySet()), value)));
   }
 
   static String formatEnum(Enum<?> value) {

@@ -8,6 +8,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.StateFilter;
 import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,20 +21,17 @@ import java.util.function.Predicate;
 record ReviewListing(List<Review> reviews, boolean hasNextPage) {
   static ReviewListing read(RequestContext request, ReviewView view) {
     StateFilter state =
-        parseParameter(
-            request,
-            "state",
-            "open",
-            Map.of("open", StateFilter.OPEN, "closed", StateFilter.CLOSED, "all", StateFilter.ALL));
+        Parameters.readChoice(
+                request,
+                "state",
+                Map.of(
+                    "open", StateFilter.OPEN, "closed", StateFilter.CLOSED, "all", StateFilter.ALL))
+            .orElse(StateFilter.OPEN);
     boolean byUpdateTime =
-        parseParameter(request, "sort", "created", Map.of("created", false, "updated", true));
-    ScanOrder order =
-        parseParameter(
-            request,
-            "direction",
-            "desc",
-            Map.of("asc", ScanOrder.ASCENDING, "desc", ScanOrder.DESCENDING));
-    Predicate<Review> filter = createFilter(request).and(state::matches);
+        Parameters.readChoice(request, "sort", Map.of("created", false, "updated", true))
+            .orElse(false);
+    ScanOrder order = Parameters.readOrder(request, "direction").orElse(ScanOrder.DESCENDING);
+    Predicate<Review> filter = createFilter(request, view).and(state::matches);
     PageRequest page = request.page();
     AtomicInteger matchCount = new AtomicInteger();
     List<Review> reviews = new ArrayList<>();
@@ -62,8 +60,17 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
     return RefNames.shortenBranch(head.substring(head.indexOf(':') + 1));
   }
 
-  private static Predicate<Review> createFilter(RequestContext request) {
+  private static Predicate<Review> createFilter(RequestContext request, ReviewView view) {
+    Parameters.rejectParameters(request, "mentioned", "issue_field_values");
     List<Predicate<Review>> filters = new ArrayList<>();
+    // No review has any of these.
+    for (String name : List.of("assignee", "milestone", "type")) {
+      request.queryParam(name).ifPresent(value -> filters.add(_ -> value.equalsIgnoreCase("none")));
+    }
+    Parameters.readTimeMillis(request, "since")
+        .ifPresent(sinceMillis ->
+            filters.add(review ->
+                view.getActivity(review.getNumber()).getUpdatedAtMillis() >= sinceMillis));
     request
         .queryParam("head")
         .map(ReviewListing::removeOwnerPrefix)
@@ -83,10 +90,5 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
       filters.add(review -> review.getLabelsList().stream().anyMatch(label::equalsIgnoreCase));
     }
     return review -> filters.stream().allMatch(filter -> filter.test(review));
-  }
-
-  private static <T> T parseParameter(
-      RequestContext request, String name, String defaultValue, Map<String, T> choices) {
-    return PullRequests.parseChoice(name, request.queryParam(name).orElse(defaultValue), choices);
   }
 }

@@ -5,6 +5,7 @@ import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUsers;
@@ -13,6 +14,7 @@ import dev.legate.server.search.ReviewHit;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchResult;
 import java.io.IOException;
+import java.util.List;
 
 /** Review search in Legate's and in GitHub's format, and the dashboard. */
 public final class SearchRoutes {
@@ -40,10 +42,19 @@ public final class SearchRoutes {
   private SearchResult runSearch(RequestContext request) {
     PageRequest page = request.page();
     SearchResult result =
-        search.search(
-            request.principal(), request.queryParam("q").orElse(""), page.offset(), page.size());
+        search.search(request.principal(), readQuery(request), page.offset(), page.size());
     request.setPageLinks(Math.min(result.totalCount(), ReviewSearch.MAX_RESULT_COUNT));
     return result;
+  }
+
+  /** Returns {@code q}, with the parameters {@code sort} and {@code order} as a qualifier. */
+  private static String readQuery(RequestContext request) {
+    Parameters.rejectParameters(request, "search_type");
+    String query = request.queryParam("q").orElse("");
+    String order = Parameters.readChoice(request, "order", List.of("asc", "desc")).orElse("desc");
+    return Parameters.readChoice(request, "sort", List.of("created", "updated"))
+        .map(key -> "sort:%s-%s %s".formatted(key, order, query))
+        .orElse(query);
   }
 
   private void getDashboard(RequestContext request) throws IOException {

@@ -12,6 +12,7 @@ import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
@@ -80,7 +81,7 @@ public final class StatusRoutes {
     CommitStatus status =
         CommitStatus.newBuilder()
             .setState(
-                PullRequests.parseChoice(
+                Parameters.parseChoice(
                     "state", PullRequests.requireField("state", input.state()), states))
             .setCommitId(
                 services

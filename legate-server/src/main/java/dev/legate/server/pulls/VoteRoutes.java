@@ -16,6 +16,7 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.DraftService;
@@ -244,7 +245,7 @@ public final class VoteRoutes {
   }
 
   private static Verdict parseVerdict(String event) {
-    return PullRequests.parseChoice(
+    return Parameters.parseChoice(
         "event",
         event,
         Map.of(

@@ -15,6 +15,7 @@ import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProtectionService;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
@@ -99,8 +100,7 @@ final class BranchRoutes {
   }
 
   private static void listBranches(RepositoryRequest request) {
-    Optional<Boolean> protectedFilter =
-        request.context().queryParam("protected").map(Boolean::parseBoolean);
+    Optional<Boolean> protectedFilter = Parameters.readBoolean(request.context(), "protected");
     List<RefState> branches =
         request.view().refs().list(RefNames.BRANCH_PREFIX).stream()
             .filter(ref ->

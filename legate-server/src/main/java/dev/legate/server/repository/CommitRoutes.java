@@ -17,6 +17,7 @@ import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
@@ -45,11 +46,7 @@ final class CommitRoutes {
 
   private static void listCommits(RepositoryRequest request) throws IOException {
     RequestContext context = request.context();
-    for (String filter : List.of("author", "committer", "since", "until")) {
-      if (context.queryParam(filter).isPresent()) {
-        throw HttpError.invalid("The parameter %s is not supported".formatted(filter));
-      }
-    }
+    Parameters.rejectParameters(context, "author", "committer", "since", "until");
     CommitInfo start = request.resolveCommit(context.queryParam("sha").orElse(Constants.HEAD));
     PageRequest page = context.page();
     CommitPage history =
@@ -96,8 +93,7 @@ final class CommitRoutes {
     }
     CommitInfo base = request.resolveCommit(revisions.get(0));
     CommitInfo head = request.resolveCommit(revisions.get(1));
-    Comparison comparison =
-        request.browser().compareCommits(request.repository(), base.id(), head.id());
+    Comparison comparison = readComparison(request, base.id(), head.id());
     ObjectId mergeBase = comparison.mergeBase();
     if (mergeBase == null) {
       throw HttpError.notFound("No common ancestor in " + range);
@@ -123,6 +119,26 @@ final class CommitRoutes {
     json.putArray("commits")
         .addAll(comparison.commits().stream().map(commits::renderCommit).toList());
     respondWithDiff(request, json, new CommitRange(mergeBase, head.id()));
+  }
+
+  /** As on GitHub, the commits are paged only on request. */
+  private static Comparison readComparison(RepositoryRequest request, ObjectId base, ObjectId head)
+      throws IOException {
+    RequestContext context = request.context();
+    if (context.queryParam("page").isEmpty() && context.queryParam("per_page").isEmpty()) {
+      return request.browser().compareCommits(request.repository(), base, head);
+    }
+    PageRequest page = context.page();
+    Comparison comparison =
+        request
+            .browser()
+            .compareCommits(
+                request.repository(),
+                base,
+                head,
+                ahead -> ahead.stream().skip(page.offset()).limit(page.size()).toList());
+    context.setPageLinks(comparison.aheadCount());
+    return comparison;
   }
 
   private void respondWithDiff(RepositoryRequest request, ObjectNode json, CommitRange range)

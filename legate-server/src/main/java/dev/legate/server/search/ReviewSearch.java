@@ -1,8 +1,8 @@
 package dev.legate.server.search;
 
 import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.ShardQuery;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -16,27 +16,22 @@ import dev.legate.server.search.proto.ShardSearchRequest;
 import dev.legate.server.search.proto.ShardSearchResponse;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Searches the reviews of all shards of this site. No search crosses the link. */
 public final class ReviewSearch {
   /** Only this many of a query's results can be paged through, as on GitHub. */
   public static final int MAX_RESULT_COUNT = 1000;
 
-  private static final Logger logger = LoggerFactory.getLogger(ReviewSearch.class);
   private static final RpcMethod<ShardSearchRequest, ShardSearchResponse> SEARCH_SHARD =
       RpcMethod.unary(
           "Search/SearchShard",
           ShardSearchRequest.getDefaultInstance(),
           ShardSearchResponse.getDefaultInstance());
-  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
   private static final int DASHBOARD_SECTION_SIZE = 25;
   private static final Comparator<ShardMatch> RESULT_ORDER =
       Comparator.comparingLong(ShardMatch::getSortKey)
@@ -144,21 +139,8 @@ public final class ReviewSearch {
   private Optional<ShardSearchResponse> askShard(
       Principal principal, ShardLocation shard, ShardSearchRequest template) {
     ShardSearchRequest request = template.toBuilder().setShardId(shard.shardId()).build();
-    String localNode = cluster.nodeName();
-    for (String node :
-        shard.nodes().stream()
-            .sorted(Comparator.comparing(name -> !name.equals(localNode)))
-            .toList()) {
-      try {
-        return Optional.of(
-            node.equals(localNode)
-                ? localSearcher.searchShard(principal, request)
-                : cluster.getChannel(node, "search").call(SEARCH_SHARD, request, NODE_TIMEOUT));
-      } catch (RpcException | RefusedException e) {
-        logger.debug("A search failed: shardId={}, node={}", shard.shardId(), node, e);
-      }
-    }
-    return Optional.empty();
+    return new ShardQuery<>(cluster, SEARCH_SHARD)
+        .tryCall(shard, request, local -> localSearcher.searchShard(principal, local));
   }
 
   private List<ReviewHit> mergeMatches(

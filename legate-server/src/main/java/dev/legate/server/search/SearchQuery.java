@@ -28,6 +28,31 @@ record SearchQuery(List<Condition> conditions, Order order) {
   private static final int MAX_CONDITION_COUNT = 100;
   private static final Set<String> STATES =
       Set.of("open", "closed", "merged", "unmerged", "draft", "pr", "issue");
+
+  /** GitHub's filters that Legate lacks. As text they would silently match nothing. */
+  private static final Set<String> UNSUPPORTED_QUALIFIERS =
+      Set.of(
+          "archived",
+          "closed",
+          "comments",
+          "created",
+          "draft",
+          "in",
+          "interactions",
+          "involves",
+          "language",
+          "linked",
+          "mentions",
+          "merged",
+          "milestone",
+          "no",
+          "reactions",
+          "review",
+          "team",
+          "team-review-requested",
+          "updated",
+          "user-review-requested");
+
   private static final Set<String> SELF_ALIASES = Set.of("@me", "self");
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -57,6 +82,11 @@ record SearchQuery(List<Condition> conditions, Order order) {
       SearchField field = SearchField.findByQualifier(qualifier).orElse(SearchField.TEXT);
       if (qualifier.equalsIgnoreCase("sort")) {
         order = parseOrder(value);
+      } else if (UNSUPPORTED_QUALIFIERS.contains(normalize(qualifier))) {
+        throw new RefusedException(
+            Code.INVALID,
+            "the qualifier %s: is not supported; quote the term to search for it as text"
+                .formatted(qualifier));
       } else if (field == SearchField.TEXT) {
         conditions.add(
             new Condition(

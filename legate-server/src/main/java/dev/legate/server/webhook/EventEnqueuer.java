@@ -16,6 +16,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.LogView;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProjectStatisticsReader;
 import dev.legate.server.http.Json;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
@@ -94,9 +95,14 @@ final class EventEnqueuer {
       throws IOException {
     GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
     ObjectNode payload = event.payload().render();
-    payload.set(
-        "repository",
-        json.renderRepository(project, catalog.view().requireAccount(project.getOwnerId())));
+    try (ProjectHandle handle = cluster.readStale(project.getId())) {
+      payload.set(
+          "repository",
+          json.renderRepository(
+              project,
+              catalog.view().requireAccount(project.getOwnerId()),
+              ProjectStatisticsReader.readLocal(handle.view(), handle.objects())));
+    }
     payload.set(
         "sender",
         actor.getUserId() == 0

@@ -96,6 +96,13 @@ final class CatalogBenchmark implements Callable<Integer> {
         new Probe("administrator: first page", cluster.admin(), firstPage, formatName(0)),
         new Probe("administrator: last page", cluster.admin(), lastPage, last),
         new Probe(
+            "administrator: sorted by creation",
+            cluster.admin(),
+            firstPage + "&sort=created",
+            last),
+        new Probe(
+            "administrator: sorted by push", cluster.admin(), firstPage + "&sort=pushed", last),
+        new Probe(
             "administrator: search",
             cluster.admin(),
             "/api/v3/search/repositories?q=" + last,

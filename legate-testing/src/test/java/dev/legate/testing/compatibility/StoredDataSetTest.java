@@ -2,6 +2,7 @@ package dev.legate.testing.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.local.ClusterSpec;
 import dev.legate.cli.local.LocalCluster;
 import dev.legate.testing.client.PushReport;
@@ -53,6 +54,9 @@ class StoredDataSetTest {
         StockGit.clone(
             directory.resolve(site.name()), site.remoteUrl(dataSet.user(), dataSet.project()));
     git.run("fsck", "--strict");
+    JsonNode project = site.api(dataSet.user()).get(dataSet.project().apiPath(""));
+    assertThat(project.path("pushed_at").asText())
+        .isGreaterThan(project.path("created_at").asText());
     git.run("lfs", "install", "--local");
     git.run("switch", StoredDataSet.BRANCH);
     git.commitFile("new.txt", site.name(), "Write after the upgrade");
