@@ -78,3 +78,13 @@ the first search was still complete, in 1.8 and 1.9 s.
 
 A rate of 15% gives four or more failures in twelve rounds about 9% of the time, and in six first rounds under 1%. The 32-core runs were
 not repeated, so a second cause there is not excluded. The benchmark stops at a round with a failure.
+
+## Canceling merge when ready
+
+A request needs no lease, so that it works during a cut, and its cancellation was local too. A merge that was already at the
+target's owner then went through after the user had been told that it was canceled.
+
+Refusing cancellations while an attempt is unanswered would need a way to settle each attempt, even for a review that is no longer
+ready. Always asking the review's owner would end cancellation during a cut. So the worker first marks its request as submitted, in
+a record. Until then a cancellation stays local. Afterwards it is a write to the review that raises `merge_epoch`, and the review's
+lease orders it with the merge. That costs one more record for each automatic merge, and no round trip.

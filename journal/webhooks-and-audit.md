@@ -38,3 +38,26 @@ Octokit's calls all worked on the first run, but validation against GitHub's des
 user with one extra field matches neither of GitHub's two user schemas unless it has all six private counters and
 flags, and search results need a `score`. Sending 633 requests with malformed values caused no 500, but a hook with port
 99999 was accepted, and a default branch named after a site left a half-created project. Both are now refused.
+
+## Events that arrive in a snapshot
+
+The history checker found that a site restored from a backup older than `cluster.payloadRetention` skipped events. Its
+projects arrive as snapshots, which add no log entries, so a cursor that is only a log position sees nothing.
+
+| Option | Judgment |
+|---|---|
+| One "rescan" event | Jenkins and review bots ignore an event that GitHub does not have. |
+| Send the peer's records with the snapshot | Exact, but the peer also trims records, and the snapshot protocol would change. |
+| Store each snapshot's range when it is installed | Changes the state machine, and misses a hook that falls behind the trimmed log. |
+| A version vector in the cursor (chosen) | Any record that the cursor lacks and the log does not offer next is a gap, whatever its cause. |
+
+Only the last was built. Ref histories, timelines, comments and statuses all name their record, so the changes beyond the
+vector can be grouped into records again. Ref histories have no logical time, and clocks may be hours apart, so the order is
+topological: by stream, by ref version and by timeline. A pass holds 10,000 records of each stream and scans the project once.
+
+Delivery IDs were random, so even a restore from the log repeated events under new IDs. They now derive from the hook and the
+event.
+
+Reading this path found three more faults. A recovering site sent events while it still refused fetches. The marker of a record
+that overtook a backlog could match another record after a restore reused its sequence number. And a snapshot left the site's own
+requests to merge when ready out of their index, so they never ran.

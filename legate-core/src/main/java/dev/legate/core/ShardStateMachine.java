@@ -95,9 +95,7 @@ public final class ShardStateMachine {
         requireCurrentAttempt(tables, command);
         LocalView.write(tables, command.getLocalWrite());
       }
-      case INSTALL_SNAPSHOT ->
-          ProjectSnapshots.install(
-              buffer, site, command.getProjectId(), command.getInstallSnapshot());
+      case INSTALL_SNAPSHOT -> ProjectSnapshots.install(buffer, site, command);
       case DEQUEUE_RESCUE_NOTICE ->
           Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);

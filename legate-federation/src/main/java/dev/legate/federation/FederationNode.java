@@ -158,6 +158,9 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public CommandResult execute(Command command) {
+    if (command.hasLocalWrite()) {
+      return RepeatableWrites.submitOnce(site, command);
+    }
     if (isSiteLocal(command)) {
       return site.cluster()
           .submit(command.toBuilder().setTimeMillis(site.clock().millis()).build());

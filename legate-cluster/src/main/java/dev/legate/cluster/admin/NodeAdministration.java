@@ -69,6 +69,10 @@ public final class NodeAdministration {
    * @param force permits a site of fewer than three nodes, which survives no failure
    */
   public void removeNode(String name, boolean force) {
+    // A name is never reused, so this can only be a repeat of the removal.
+    if (SiteTopology.read(cluster.syncCatalog()).getRemovedNodesList().contains(name)) {
+      return;
+    }
     updateTopology(topology -> {
       Topology updated = withLeavingNode(topology, name);
       long remaining = updated.getNodesList().stream().filter(node -> !node.getLeaving()).count();

@@ -99,6 +99,15 @@ final class CatalogWriter {
       putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
     } else if (change.hasSshKey() && change.getRemoved()) {
       putRevocation(change.getSshKey().getUserId(), ALL_RESOURCES, "key_removed");
+    } else if (change.hasProject() && context.record().getFormatVersion() >= 3) {
+      Project project = change.getProject();
+      Project previous = catalog.findProject(project.getId()).orElse(project);
+      // The project is the subject, because the change concerns all of its users.
+      if (project.getOwnerId() != previous.getOwnerId()) {
+        putRevocation(project.getId(), project.getId(), "project_transferred");
+      } else if (project.getVisibilityValue() < previous.getVisibilityValue()) {
+        putRevocation(project.getId(), project.getId(), "visibility_reduced");
+      }
     }
   }
 

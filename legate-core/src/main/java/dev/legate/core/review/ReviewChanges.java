@@ -117,7 +117,7 @@ final class ReviewChanges {
     }
     recordActivity(0, 0);
     if (previous.isPresent()) {
-      indexLocalAutoMerge(review);
+      indexLocalAutoMerge(tables, view, review);
     }
   }
 
@@ -165,13 +165,14 @@ final class ReviewChanges {
 
   private void applyAutoMerge(AutoMerge request) {
     tables.put(ReviewTables.AUTO_MERGES, Key.of(number).add(context.record().getOrigin()), request);
-    indexLocalAutoMerge(view.getReview(number));
+    indexLocalAutoMerge(tables, view, view.getReview(number));
   }
 
-  private void indexLocalAutoMerge(Review review) {
+  static void indexLocalAutoMerge(MutableTables tables, ReviewView view, Review review) {
+    int number = review.getNumber();
     MutableTables shardTables = tables.withProject(ShardView.SHARD_TABLES_ID);
     Key projectKey = Key.of(tables.projectId());
-    if (view.findAutoMerge(review, context.view().site()).isPresent()) {
+    if (view.findAutoMerge(review, view.project().site()).isPresent()) {
       tables.put(ReviewTables.LOCAL_AUTO_MERGES, Key.of(number), (long) number);
       shardTables.put(ReviewTables.AUTO_MERGE_PROJECTS, projectKey, tables.projectId());
     } else if (tables.find(ReviewTables.LOCAL_AUTO_MERGES, Key.of(number)).isPresent()) {

@@ -2,6 +2,7 @@ package dev.legate.core.review;
 
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
@@ -87,6 +88,14 @@ public final class ReviewStateMachine {
     project
         .withProject(ShardView.SHARD_TABLES_ID)
         .delete(ReviewTables.AUTO_MERGE_PROJECTS, Key.of(project.projectId()));
+  }
+
+  /** Indexes the requests of {@code site} to merge when ready that arrived in a snapshot. */
+  public static void indexAutoMerges(MutableTables project, String site) {
+    ReviewView view = new ReviewView(new ProjectView(project, site));
+    for (int number : view.listNumbers()) {
+      ReviewChanges.indexLocalAutoMerge(project, view, view.getReview(number));
+    }
   }
 
   public static void apply(ChangeContext context, ReviewChange change) {

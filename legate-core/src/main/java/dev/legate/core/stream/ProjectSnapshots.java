@@ -4,6 +4,7 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -12,11 +13,13 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.review.ReviewFeed;
+import dev.legate.core.review.ReviewStateMachine;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +68,9 @@ public final class ProjectSnapshots {
   }
 
   /** Installs one chunk. The project does not exist at this site until the last one. */
-  public static void install(
-      WriteBuffer buffer, String site, long projectId, ProjectSnapshotChunk chunk) {
+  public static void install(WriteBuffer buffer, String site, Command command) {
+    long projectId = command.getProjectId();
+    ProjectSnapshotChunk chunk = command.getInstallSnapshot();
     MutableTables tables = new MutableTables(buffer, projectId);
     LogState log = new LogView(tables).state();
     byte[] startKey = Table.encodeBound(projectId, 0);
@@ -102,6 +106,9 @@ public final class ProjectSnapshots {
       return;
     }
     ReviewFeed.appendProject(tables);
+    if (FormatVersion.of(command) >= 3) {
+      ReviewStateMachine.indexAutoMerges(tables, site);
+    }
     tables.put(
         LogView.STATE,
         Key.EMPTY,

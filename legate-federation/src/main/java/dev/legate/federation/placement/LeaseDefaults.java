@@ -13,8 +13,10 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.RepeatableWrites;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.proto.LeaseDefault;
@@ -87,14 +89,23 @@ public final class LeaseDefaults {
           Code.INVALID, "scope \"%s\" is not refs/heads or refs/heads/PATH".formatted(scope));
     }
     LocalMutation.Builder mutation =
-        LocalSite.put(toKey(leaseDefault), leaseDefault.toBuilder().clearLastProjectId().build());
+        LocalSite.put(
+            toKey(leaseDefault),
+            leaseDefault.toBuilder().clearLastProjectId().clearRequestId().build());
     if (leaseDefault.getSite().isEmpty()) {
       mutation.clearValue();
     } else if (!site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
       throw new RefusedException(
           Code.NOT_FOUND, "site %s is unknown or retired".formatted(leaseDefault.getSite()));
     }
-    site.writeLocal(CATALOG_ID, mutation);
+    requireAccepted(
+        RepeatableWrites.submitOnce(
+            site,
+            Command.newBuilder()
+                .setProjectId(CATALOG_ID)
+                .setRequestId(leaseDefault.getRequestId())
+                .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
+                .build()));
     return Empty.getDefaultInstance();
   }
 

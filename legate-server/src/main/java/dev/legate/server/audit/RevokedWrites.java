@@ -1,16 +1,17 @@
 package dev.legate.server.audit;
 
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectPermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
 final class RevokedWrites {
@@ -48,9 +49,17 @@ final class RevokedWrites {
     }
     long ownerId = project.get().getOwnerId();
     Set<Long> resourceIds = Set.of(0L, projectId, ownerId);
-    return Stream.concat(
-            Stream.of(userId),
-            catalog.listMemberships(userId, ownerId).stream().map(Membership::getTeamId))
+    List<Long> subjectIds = new ArrayList<>(List.of(userId));
+    catalog.listMemberships(userId, ownerId).forEach(member -> subjectIds.add(member.getTeamId()));
+    ProjectPermissions permissions = new ProjectPermissions(catalog);
+    if (catalog
+        .findAccount(userId)
+        .filter(
+            user -> permissions.getPermission(user, project.get()).compareTo(Permission.WRITE) < 0)
+        .isPresent()) {
+      subjectIds.add(projectId);
+    }
+    return subjectIds.stream()
         .flatMap(subjectId ->
             catalog.listRevocationsAfter(subjectId, authorization.catalogVersion()).stream())
         .filter(revocation -> resourceIds.contains(revocation.getResourceId()))

@@ -128,10 +128,16 @@ public final class Catalog {
 
   /** Writes site-local data, which needs no other site. */
   public void writeLocal(List<LocalMutation> mutations) {
+    writeLocal(mutations, /* requestId= */ "");
+  }
+
+  /** Does nothing if a write under {@code requestId} is already applied. */
+  public void writeLocal(List<LocalMutation> mutations, String requestId) {
     requireAccepted(
-        cluster.submit(
+        federation.execute(
             Command.newBuilder()
                 .setProjectId(CATALOG_ID)
+                .setRequestId(requestId)
                 .setLocalWrite(LocalWrite.newBuilder().addAllMutations(mutations))
                 .build()));
   }

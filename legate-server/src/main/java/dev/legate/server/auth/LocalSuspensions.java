@@ -72,21 +72,21 @@ public final class LocalSuspensions {
         .toList();
   }
 
-  public void setSuspended(Principal caller, Account user, boolean suspended) {
+  public void setSuspended(Principal caller, Account user, boolean suspended, String requestId) {
     caller.requireSiteAdmin();
     if (user.getId() == caller.id()) {
       throw new RefusedException(Code.FORBIDDEN, "administrators cannot suspend themselves");
     }
-    writeSuspension(user, suspended, caller.login());
+    writeSuspension(user, suspended, caller.login(), requestId);
   }
 
   /** Stores a change that the caller has authorized. {@code actor} is for the log. */
-  public void writeSuspension(Account user, boolean suspended, String actor) {
+  public void writeSuspension(Account user, boolean suspended, String actor, String requestId) {
     LocalMutation.Builder mutation = LocalMutation.newBuilder().setKey(KEY_PREFIX + user.getId());
     if (suspended) {
       mutation.setValue(user.getLoginBytes());
     }
-    catalog.writeLocal(List.of(mutation.build()));
+    catalog.writeLocal(List.of(mutation.build()), requestId);
     logger.info(
         "Local suspension changed: user={}, suspended={}, actor={}",
         user.getLogin(),

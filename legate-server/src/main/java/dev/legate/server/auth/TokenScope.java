@@ -8,6 +8,8 @@ import java.util.EnumSet;
 
 /** Limits a credential to a part of what its user may do. */
 public enum TokenScope {
+  /** Read all users' profiles, and the members and teams of the user's organizations. */
+  READ_ORG("read:org"),
   /** Read projects. */
   READ_REPO("read:repo"),
   /** Use the user's full permission in each project, and create projects. */
@@ -27,22 +29,22 @@ public enum TokenScope {
   /** GitHub's finer scopes are accepted, so that scripts work unchanged, and confer no more. */
   private static final ImmutableMap<String, ImmutableSet<TokenScope>> SCOPES_BY_NAME =
       ImmutableMap.<String, ImmutableSet<TokenScope>>builder()
-          .put("read:repo", ImmutableSet.of(READ_REPO))
-          .put("repo", ImmutableSet.of(READ_REPO, REPO))
-          .put("user", ImmutableSet.of(USER))
-          .put("admin:org", ImmutableSet.of(ADMIN_ORG))
+          .put("read:repo", ImmutableSet.of(READ_ORG, READ_REPO))
+          .put("repo", ImmutableSet.of(READ_ORG, READ_REPO, REPO))
+          .put("user", ImmutableSet.of(READ_ORG, USER))
+          .put("admin:org", ImmutableSet.of(READ_ORG, ADMIN_ORG))
           .put("metrics", ImmutableSet.of(METRICS))
           .put("site_admin", ALL)
-          .put("admin:public_key", ImmutableSet.of(USER))
-          .put("write:public_key", ImmutableSet.of(USER))
+          .put("admin:public_key", ImmutableSet.of(READ_ORG, USER))
+          .put("write:public_key", ImmutableSet.of(READ_ORG, USER))
           .put("read:public_key", ImmutableSet.of())
           .put("admin:org_hook", ImmutableSet.of())
           .put("admin:repo_hook", ImmutableSet.of())
           .put("delete_repo", ImmutableSet.of())
-          .put("read:org", ImmutableSet.of())
-          .put("read:user", ImmutableSet.of())
+          .put("read:org", ImmutableSet.of(READ_ORG))
+          .put("read:user", ImmutableSet.of(READ_ORG))
           .put("repo:status", ImmutableSet.of())
-          .put("user:email", ImmutableSet.of())
+          .put("user:email", ImmutableSet.of(READ_ORG))
           .put("workflow", ImmutableSet.of())
           .buildOrThrow();
 

@@ -67,7 +67,7 @@ public final class AdminRecovery {
                 List.of(TokenScope.SITE_ADMIN.toString()),
                 clock.instant().plus(Duration.ofDays(request.getLifetimeDays()))));
     if (suspensions.isSuspended(admin.getId())) {
-      suspensions.writeSuspension(admin, false, caller.node());
+      suspensions.writeSuspension(admin, false, caller.node(), /* requestId= */ "");
     }
     logger.warn(
         "Issued a recovery token: login={}, tokenId={}, node={}",

@@ -128,6 +128,7 @@ public final class OrganizationService {
   }
 
   private CatalogView readAsMember(Principal caller, long organizationId) {
+    caller.requireScope(TokenScope.READ_ORG);
     CatalogView view = catalog.syncView();
     if (!caller.isSiteAdmin() && view.findMembership(caller.id(), organizationId, 0).isEmpty()) {
       throw new RefusedException(

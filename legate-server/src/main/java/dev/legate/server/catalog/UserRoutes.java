@@ -5,10 +5,12 @@ import static dev.legate.server.http.AccessRule.AUTHENTICATED;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
@@ -67,11 +69,15 @@ final class UserRoutes {
   }
 
   private void getProfile(RequestContext request, String login) {
+    if (!Ascii.equalsIgnoreCase(login, request.principal().login())) {
+      request.principal().requireScope(TokenScope.READ_ORG);
+    }
     request.respond(
         new AccountJson(request).renderProfile(catalog.syncView().requireAccount(login)));
   }
 
   private void listUsers(RequestContext request) {
+    request.principal().requireScope(TokenScope.READ_ORG);
     request.respondPage(
         catalog
             .syncView()
@@ -128,7 +134,7 @@ final class UserRoutes {
   }
 
   private void setLocalSuspension(RequestContext request, boolean suspended) {
-    suspensions.setSuspended(request.principal(), getUser(request), suspended);
+    suspensions.setSuspended(request.principal(), getUser(request), suspended, request.requestId());
     request.respondNoContent();
   }
 

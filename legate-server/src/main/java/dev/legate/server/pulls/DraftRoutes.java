@@ -38,7 +38,7 @@ public final class DraftRoutes {
   }
 
   private void discardDraft(RequestContext request) {
-    services.drafts().discardDraft(request.access(), getNumber(request));
+    services.drafts().discardDraft(request.access(), getNumber(request), request.requestId());
     request.respondNoContent();
   }
 
@@ -47,7 +47,9 @@ public final class DraftRoutes {
     request.respond(
         201,
         ReviewJson.renderDraftComment(
-            services.drafts().addComment(request.access(), getNumber(request), comment)));
+            services
+                .drafts()
+                .addComment(request.access(), getNumber(request), comment, request.requestId())));
   }
 
   private void editComment(RequestContext request) {
@@ -57,14 +59,19 @@ public final class DraftRoutes {
             request.access(),
             getNumber(request),
             request.pathParamAsLong("id"),
-            CommentRoutes.readText(request));
+            CommentRoutes.readText(request),
+            request.requestId());
     request.respondNoContent();
   }
 
   private void deleteComment(RequestContext request) {
     services
         .drafts()
-        .deleteComment(request.access(), getNumber(request), request.pathParamAsLong("id"));
+        .deleteComment(
+            request.access(),
+            getNumber(request),
+            request.pathParamAsLong("id"),
+            request.requestId());
     request.respondNoContent();
   }
 }

@@ -93,7 +93,7 @@ public final class VoteRoutes {
             .store()
             .read(request.access().projectId(), snapshot -> toBatch(snapshot, number, input));
     if (input.event() == null) {
-      services.comments().saveDraft(request.access(), number, batch.build());
+      services.comments().saveDraft(request.access(), number, batch.build(), request.requestId());
       respondWithPending(request, batch.getBody());
       return;
     }
@@ -167,7 +167,9 @@ public final class VoteRoutes {
 
   private void discardPending(RequestContext request) {
     requirePendingId(request);
-    services.drafts().discardDraft(request.access(), PullRequests.getNumber(request));
+    services
+        .drafts()
+        .discardDraft(request.access(), PullRequests.getNumber(request), request.requestId());
     respondWithPending(request, "");
   }
 

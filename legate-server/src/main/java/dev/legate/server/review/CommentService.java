@@ -57,7 +57,7 @@ public final class CommentService {
       if (!votes || e.getCode() != Code.SITE_DISCONNECTED) {
         throw e;
       }
-      drafts.saveBatch(access, number, prepared);
+      drafts.saveBatch(access, number, prepared, /* requestId= */ "");
       throw new RefusedException(
           e.getRefusal().toBuilder()
               .setMessage(e.getMessage() + "; the vote was saved as your draft")
@@ -108,11 +108,12 @@ public final class CommentService {
   }
 
   /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */
-  public void saveDraft(ProjectAccess access, int number, PublishComments batch) {
+  public void saveDraft(ProjectAccess access, int number, PublishComments batch, String requestId) {
     drafts.saveBatch(
         access,
         number,
-        store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch)));
+        store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch)),
+        requestId);
   }
 
   @CanIgnoreReturnValue

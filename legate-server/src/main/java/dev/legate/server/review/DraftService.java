@@ -1,6 +1,7 @@
 package dev.legate.server.review;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
@@ -16,8 +17,11 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
+import dev.legate.federation.RepeatableIds;
+import dev.legate.federation.RepeatableWrites;
 import dev.legate.server.auth.ProjectAccess;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -48,7 +52,8 @@ public final class DraftService {
 
   /** Adds {@code comment} to the user's draft, and returns it with its draft ID. */
   @CanIgnoreReturnValue
-  public NewComment addComment(ProjectAccess access, int number, NewComment comment) {
+  public NewComment addComment(
+      ProjectAccess access, int number, NewComment comment, String requestId) {
     checkBody(comment.getBody());
     NewComment saved =
         store.read(
@@ -62,32 +67,43 @@ public final class DraftService {
                           .reviews()
                           .getThreadMember(number, comment.getReplyToId())
                           .getAnchor();
-              return assignId(comment.toBuilder().setAnchor(anchor).build());
+              // A repeat of the request must return the same draft ID.
+              long hash = Hashing.sha256().hashUnencodedChars(requestId).asLong();
+              return comment.toBuilder()
+                  .setAnchor(anchor)
+                  .setDraftId(1 + Math.floorMod(hash, MAX_DRAFT_ID - 1))
+                  .build();
             });
-    updateDraft(access, number, draft -> draft.addComments(saved));
+    updateDraft(access, number, requestId, draft -> draft.addComments(saved));
     return saved;
   }
 
-  public void editComment(ProjectAccess access, int number, long draftId, String body) {
+  public void editComment(
+      ProjectAccess access, int number, long draftId, String body, String requestId) {
     checkBody(body);
     updateDraft(
-        access, number, draft -> draft.getCommentsBuilder(findIndex(draft, draftId)).setBody(body));
+        access,
+        number,
+        requestId,
+        draft -> draft.getCommentsBuilder(findIndex(draft, draftId)).setBody(body));
   }
 
-  public void deleteComment(ProjectAccess access, int number, long draftId) {
-    updateDraft(access, number, draft -> draft.removeComments(findIndex(draft, draftId)));
+  public void deleteComment(ProjectAccess access, int number, long draftId, String requestId) {
+    updateDraft(
+        access, number, requestId, draft -> draft.removeComments(findIndex(draft, draftId)));
   }
 
-  public void discardDraft(ProjectAccess access, int number) {
-    updateDraft(access, number, ReviewDraft.Builder::clear);
+  public void discardDraft(ProjectAccess access, int number, String requestId) {
+    updateDraft(access, number, requestId, ReviewDraft.Builder::clear);
   }
 
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
-  void saveBatch(ProjectAccess access, int number, PublishComments batch) {
+  void saveBatch(ProjectAccess access, int number, PublishComments batch, String requestId) {
     batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
     updateDraft(
         access,
         number,
+        requestId,
         draft -> {
           draft
               .setBody(batch.getBody())
@@ -104,6 +120,7 @@ public final class DraftService {
       updateDraft(
           access,
           number,
+          /* requestId= */ "",
           draft -> {
             List<NewComment> remaining =
                 subtractComments(draft.getCommentsList(), batch.getCommentsList());
@@ -124,15 +141,25 @@ public final class DraftService {
     }
   }
 
-  private void updateDraft(ProjectAccess access, int number, Consumer<ReviewDraft.Builder> update) {
+  private void updateDraft(
+      ProjectAccess access, int number, String requestId, Consumer<ReviewDraft.Builder> update) {
     long userId = access.principal().id();
     for (int attempt = 1; ; attempt++) {
-      ReviewDraft previous =
-          store.read(access.projectId(), snapshot -> getDraft(snapshot.project(), number, userId));
+      Optional<ReviewDraft> current =
+          store.read(
+              access.projectId(),
+              snapshot ->
+                  RepeatableWrites.isApplied(snapshot.project().local(), requestId)
+                      ? Optional.empty()
+                      : Optional.of(getDraft(snapshot.project(), number, userId)));
+      if (current.isEmpty()) {
+        return;
+      }
+      ReviewDraft previous = current.get();
       ReviewDraft.Builder next = previous.toBuilder();
       update.accept(next);
       try {
-        replaceDraft(access, formatKey(number, userId), previous, next.build());
+        replaceDraft(access, formatKey(number, userId), previous, next.build(), requestId);
         return;
       } catch (RefusedException e) {
         if (e.getCode() != Code.CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
@@ -143,8 +170,8 @@ public final class DraftService {
   }
 
   private void replaceDraft(
-      ProjectAccess access, String key, ReviewDraft previous, ReviewDraft next) {
-    if (next.equals(previous)) {
+      ProjectAccess access, String key, ReviewDraft previous, ReviewDraft next, String requestId) {
+    if (next.equals(previous) && !RepeatableIds.isRepeatable(requestId)) {
       return;
     }
     ReviewLimits.checkCount(
@@ -158,7 +185,7 @@ public final class DraftService {
     }
     store.execute(
         access,
-        access.newCommand("").setLocalWrite(LocalWrite.newBuilder().addMutations(mutation)));
+        access.newCommand(requestId).setLocalWrite(LocalWrite.newBuilder().addMutations(mutation)));
   }
 
   /** Returns those of {@code comments} that are not in {@code others}, whatever their draft IDs. */

@@ -51,6 +51,7 @@ final class LeaseDefaultRoutes {
             .setScope(LeaseRoutes.parseScope(body.scope()))
             .setSite(site)
             .setPinned(body.pinned())
+            .setRequestId(request.requestId())
             .build();
     defaults.put(leaseDefault);
     request.respond(toJson(leaseDefault));
@@ -61,6 +62,7 @@ final class LeaseDefaultRoutes {
         LeaseDefault.newBuilder()
             .setOrganizationId(getOrganizationId(request))
             .setScope(LeaseRoutes.readScopeParam(request))
+            .setRequestId(request.requestId())
             .build());
     request.respondNoContent();
   }

@@ -8,10 +8,12 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.federation.RepeatableWrites;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Webhook;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The site's hooks. They are stored with the catalog, so every node has all of them. */
@@ -81,17 +83,29 @@ final class HookStore {
     }
   }
 
-  void insertHook(Webhook hook) {
-    replaceHook(Webhook.getDefaultInstance(), hook);
+  /** Returns whether an earlier request with {@code requestId} has changed a hook. */
+  boolean isApplied(String requestId) {
+    return RepeatableWrites.isApplied(catalog.syncLocal(), requestId);
   }
 
-  void replaceHook(Webhook previous, Webhook hook) {
-    catalog.writeLocal(List.of(putHook(hook).setExpectedValue(previous.toByteString()).build()));
+  Optional<Webhook> findCreatedHook(long targetId, String requestId) {
+    return listHooks(targetId).stream()
+        .filter(hook -> hook.getCreationRequestId().equals(requestId))
+        .findFirst();
+  }
+
+  void insertHook(Webhook hook) {
+    replaceHook(Webhook.getDefaultInstance(), hook, hook.getCreationRequestId());
+  }
+
+  void replaceHook(Webhook previous, Webhook hook, String requestId) {
+    catalog.writeLocal(
+        List.of(putHook(hook).setExpectedValue(previous.toByteString()).build()), requestId);
     catalog.syncAllNodes();
   }
 
-  void deleteHook(Webhook hook) {
-    catalog.writeLocal(List.of(LocalEntries.deleteKey(formatKey(hook))));
+  void deleteHook(Webhook hook, String requestId) {
+    catalog.writeLocal(List.of(LocalEntries.deleteKey(formatKey(hook))), requestId);
     catalog.syncAllNodes();
   }
 

@@ -127,9 +127,13 @@ final class RefEvents implements WebhookEvent.Source {
       walk.markUninteresting(base);
     }
     walk.markStart(head);
+    List<RevCommit> commits = ImmutableList.copyOf(Iterables.limit(walk, MAX_COMMIT_COUNT + 1));
     for (RevCommit commit :
-        ImmutableList.copyOf(Iterables.limit(walk, MAX_COMMIT_COUNT)).reverse()) {
+        commits.subList(0, Math.min(commits.size(), MAX_COMMIT_COUNT)).reversed()) {
       payload.withArrayProperty("commits").add(renderCommit(htmlUrl, walk, commit));
+    }
+    if (commits.size() > MAX_COMMIT_COUNT) {
+      payload.put("truncated", true);
     }
   }
 
@@ -166,7 +170,11 @@ final class RefEvents implements WebhookEvent.Source {
       trees.addTree(commit.getTree());
       trees.setRecursive(true);
       trees.setFilter(TreeFilter.ANY_DIFF);
-      for (int count = 0; count < MAX_PATHS_PER_COMMIT && trees.next(); count++) {
+      for (int count = 0; trees.next(); count++) {
+        if (count == MAX_PATHS_PER_COMMIT) {
+          json.put("truncated", true);
+          break;
+        }
         ArrayNode paths =
             trees.getRawMode(0) == 0 ? added : trees.getRawMode(1) == 0 ? removed : modified;
         paths.add(trees.getPathString());

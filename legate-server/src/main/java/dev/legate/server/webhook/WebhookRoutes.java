@@ -88,24 +88,28 @@ final class WebhookRoutes {
             getTarget(request),
             request.readBody(HookBody.class).toSettings(),
             request.baseUrl(),
-            request.sshBaseUrl());
+            request.sshBaseUrl(),
+            request.requestId());
     request.respond(201, renderHook(request, hook));
   }
 
   private void updateHook(RequestContext request) {
     Webhook hook =
         webhooks.updateHook(
-            getTarget(request), getHookId(request), request.readBody(HookBody.class).toSettings());
+            getTarget(request),
+            getHookId(request),
+            request.readBody(HookBody.class).toSettings(),
+            request.requestId());
     request.respond(renderHook(request, hook));
   }
 
   private void deleteHook(RequestContext request) {
-    webhooks.deleteHook(getTarget(request), getHookId(request));
+    webhooks.deleteHook(getTarget(request), getHookId(request), request.requestId());
     request.respondNoContent();
   }
 
   private void sendPing(RequestContext request) throws IOException {
-    webhooks.sendPing(request.access(), getHookId(request));
+    webhooks.sendPing(request.access(), getHookId(request), request.requestId());
     request.respondNoContent();
   }
 
@@ -129,7 +133,10 @@ final class WebhookRoutes {
 
   private void redeliver(RequestContext request) {
     webhooks.redeliver(
-        request.access(), getHookId(request), request.pathParamAsLong("delivery_id"));
+        request.access(),
+        getHookId(request),
+        request.pathParamAsLong("delivery_id"),
+        request.requestId());
     request.respond(202, Json.object());
   }
 

@@ -131,7 +131,23 @@ public final class WebhookService {
 
   /** Creates a hook whose payloads link to {@code baseUrl} and {@code sshBaseUrl}. */
   @CanIgnoreReturnValue
-  public Webhook createHook(Target target, Settings settings, String baseUrl, String sshBaseUrl) {
+  public Webhook createHook(
+      Target target, Settings settings, String baseUrl, String sshBaseUrl, String requestId) {
+    if (!hooks.isApplied(requestId)) {
+      insertHook(target, settings, baseUrl, sshBaseUrl, requestId);
+    }
+    Optional<Webhook> created;
+    try {
+      created = hooks.findCreatedHook(target.id, requestId);
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException("the webhook was created, but reading it back failed", e);
+    }
+    return created.orElseThrow(
+        () -> new RefusedException(Code.NOT_FOUND, "the created webhook has since been deleted"));
+  }
+
+  private void insertHook(
+      Target target, Settings settings, String baseUrl, String sshBaseUrl, String requestId) {
     if (listHooks(target).size() >= MAX_HOOKS_PER_TARGET) {
       throw new RefusedException(
           Code.INVALID, "the limit of %d webhooks is reached".formatted(MAX_HOOKS_PER_TARGET));
@@ -139,6 +155,7 @@ public final class WebhookService {
     Webhook.Builder hook =
         Webhook.newBuilder()
             .setTargetId(target.id)
+            .setCreationRequestId(requestId)
             .setBaseUrl(baseUrl)
             .setSshBaseUrl(sshBaseUrl)
             .addEvents("push")
@@ -157,31 +174,37 @@ public final class WebhookService {
     queues.startQueues(created);
     hooks.insertHook(created);
     dispatcher.wakeLeaders(target.id);
-    return created;
   }
 
-  public Webhook updateHook(Target target, int hookId, Settings settings) {
+  public Webhook updateHook(Target target, int hookId, Settings settings, String requestId) {
+    boolean repeated = hooks.isApplied(requestId);
     Webhook previous = getHook(target, hookId);
+    if (repeated) {
+      return previous;
+    }
     Webhook.Builder hook = previous.toBuilder();
     applySettings(hook, settings);
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
       queues.startQueues(hook.setActivatedAtMillis(clock.millis()).build());
     }
-    hooks.replaceHook(previous, hook.build());
+    hooks.replaceHook(previous, hook.build(), requestId);
     if (activated) {
       dispatcher.wakeLeaders(target.id);
     }
     return hook.build();
   }
 
-  public void deleteHook(Target target, int hookId) {
+  public void deleteHook(Target target, int hookId, String requestId) {
+    if (hooks.isApplied(requestId)) {
+      return;
+    }
     Webhook hook = getHook(target, hookId);
     // The hook goes last, so that repeating an interrupted deletion removes the remaining logs.
-    hooks.replaceHook(hook, hook.toBuilder().setActive(false).build());
+    hooks.replaceHook(hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
     try {
       queues.deleteQueues(hook);
-      hooks.deleteHook(hook);
+      hooks.deleteHook(hook, requestId);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(
           "the webhook is inactive, but not yet deleted; repeat the request: " + e.getMessage(), e);
@@ -193,7 +216,7 @@ public final class WebhookService {
     return readQueue(access, hookId, DeliveryQueue::listDeliveries);
   }
 
-  public void sendPing(ProjectAccess access, int hookId) throws IOException {
+  public void sendPing(ProjectAccess access, int hookId, String requestId) throws IOException {
     WebhookEvent ping =
         new WebhookEvent(
             "ping",
@@ -202,11 +225,11 @@ public final class WebhookService {
     appendEntry(
         access,
         hookId,
-        enqueuer.createEntry(
-            access.project(), getObserver(access, hookId), access.toActor(), ping));
+        enqueuer.createEntry(access.project(), getObserver(access, hookId), access.toActor(), ping),
+        requestId);
   }
 
-  public void redeliver(ProjectAccess access, int hookId, long deliveryId) {
+  public void redeliver(ProjectAccess access, int hookId, long deliveryId, String requestId) {
     DeliveryQueue.Entry original = getDelivery(access, hookId, deliveryId);
     Delivery copy =
         Delivery.newBuilder()
@@ -216,7 +239,7 @@ public final class WebhookService {
             .setRedelivery(true)
             .setCreatedAtMillis(clock.millis())
             .build();
-    appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()));
+    appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()), requestId);
   }
 
   DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
@@ -225,13 +248,15 @@ public final class WebhookService {
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
   }
 
-  private void appendEntry(ProjectAccess access, int hookId, DeliveryQueue.Entry entry) {
+  private void appendEntry(
+      ProjectAccess access, int hookId, DeliveryQueue.Entry entry, String requestId) {
     Function<DeliveryQueue, CommandResult> append =
         queue -> {
           if (queue.isFull()) {
             throw new RefusedException(Code.OVERLOADED, "the webhook's queue is full");
           }
-          return cluster.submit(queue.appendEntries(List.of(entry), queue.getCursor().toBuilder()));
+          Command command = queue.appendEntries(List.of(entry), queue.getCursor().toBuilder());
+          return federation.execute(command.toBuilder().setRequestId(requestId).build());
         };
     CommandResult result = readQueue(access, hookId, append);
     for (int attempt = 1;

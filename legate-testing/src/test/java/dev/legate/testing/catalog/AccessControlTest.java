@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
@@ -165,6 +166,11 @@ class AccessControlTest {
                 .send("POST", "/api/v3/authorizations", Map.of("scopes", List.of("repo")))
                 .status())
         .isEqualTo(403);
+    TestUser scraper = createToken(cluster.admin(), "metrics");
+    for (String path : List.of("/api/v3/users", "/api/v3/users/" + bob.login())) {
+      assertThat(getStatus(primary, scraper, path)).isEqualTo(403);
+      assertThat(getStatus(primary, reader, path)).isEqualTo(200);
+    }
     assertThat(getStatus(primary, createToken(alice, "user"), project.apiPath(""))).isEqualTo(404);
     assertThat(getStatus(primary, createToken(cluster.admin(), "repo"), project.apiPath("")))
         .isEqualTo(404);
@@ -233,10 +239,24 @@ class AccessControlTest {
 
   @Test
   void flagsWritesOfUserSuspendedDuringCutAndStopsThemLocally() {
+    TestUser owner = cluster.createUser("owner");
+    TestProject internal = cluster.createProject(owner);
+    admin.patch(internal.apiPath(""), Map.of("visibility", "internal"));
+    TrackedBranch main = new TrackedBranch(owner, internal, "main");
+    main.push(replica);
+    int number =
+        main.fork("bangalore/topic").push(replica, "review.create").reviewNumbers().getFirst();
+    cluster.awaitConvergence();
     TestProject project = cluster.createProject(alice, bob);
     StockGit git = StockGit.init(directory, replica.remoteUrl(bob, project));
     git.commitFile("a.txt", "a", "Add a");
     cluster.cutLinkAndAwaitDetection();
+    admin.patch(internal.apiPath(""), Map.of("visibility", "private"));
+    for (TestUser user : List.of(owner, bob)) {
+      replica
+          .api(user)
+          .post(internal.apiPath("/issues/" + number + "/comments"), Map.of("body", "Text"));
+    }
     git.run("push", "origin", "HEAD:refs/heads/bangalore/before");
     admin.put("/api/v3/users/" + bob.login() + "/suspended", null);
     git.run("push", "origin", "HEAD:refs/heads/bangalore/after");
@@ -259,6 +279,10 @@ class AccessControlTest {
     JsonNode flagged = admin.getAllPages(project.legateApiPath("/audit-log?flagged=true"));
     assertThat(flagged.findValuesAsText("ref")).containsExactly("refs/heads/bangalore/after");
     assertThat(flagged.at("/0/flags/0").asText()).isEqualTo("user_suspended");
+    assertThat(admin.get(internal.legateApiPath("/audit-log?flagged=true")))
+        .singleElement()
+        .asString()
+        .contains(bob.login(), "visibility_reduced");
     assertThat(
             admin
                 .getAllPages(project.legateApiPath("/audit-log?per_page=1&actor=" + bob.login()))

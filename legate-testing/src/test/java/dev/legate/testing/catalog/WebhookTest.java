@@ -259,6 +259,21 @@ class WebhookTest {
   }
 
   @Test
+  void marksPushWithOmittedCommitsAsTruncated() {
+    createHook(replica, receiver, "push");
+    for (int index = 0; index < 21; index++) {
+      git.run("commit", "--allow-empty", "--message", "Commit " + index);
+    }
+
+    git.run("push", "origin", "HEAD~:refs/heads/bangalore/complete");
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/longer");
+
+    assertThat(receiver.awaitDeliveries(200, 2))
+        .map(delivery -> delivery.body().contains("\"truncated\":true"))
+        .containsExactly(false, true);
+  }
+
+  @Test
   void refusesDestinationOutsideAllowList() {
     String url = receiver.getUrl().replace("127.0.0.1", "localhost");
 

@@ -42,6 +42,7 @@ public final class CredentialPages {
 
   public static String describeScope(TokenScope scope) {
     return switch (scope) {
+      case READ_ORG -> "Read users, organizations and teams";
       case READ_REPO -> "Read your projects";
       case REPO -> "Use all your permissions in projects";
       case USER -> "Manage your tokens and keys";

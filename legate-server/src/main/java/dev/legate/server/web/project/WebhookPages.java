@@ -56,29 +56,37 @@ public final class WebhookPages {
             Target.of(request.access()),
             parseSettings(request),
             request.baseUrl(),
-            request.sshBaseUrl());
+            request.sshBaseUrl(),
+            request.requestId());
     redirectToHook(request, hook.getId());
   }
 
   private void updateHook(RequestContext request) {
     Webhook hook =
         webhooks.updateHook(
-            Target.of(request.access()), getHookId(request), parseSettings(request));
+            Target.of(request.access()),
+            getHookId(request),
+            parseSettings(request),
+            request.requestId());
     redirectToHook(request, hook.getId());
   }
 
   private void deleteHook(RequestContext request) {
-    webhooks.deleteHook(Target.of(request.access()), getHookId(request));
+    webhooks.deleteHook(Target.of(request.access()), getHookId(request), request.requestId());
     pages.redirect(request, getSettingsUrl(request, "/hooks"));
   }
 
   private void sendPing(RequestContext request) throws IOException {
-    webhooks.sendPing(request.access(), getHookId(request));
+    webhooks.sendPing(request.access(), getHookId(request), request.requestId());
     redirectToHook(request, getHookId(request));
   }
 
   private void redeliver(RequestContext request) {
-    webhooks.redeliver(request.access(), getHookId(request), request.pathParamAsLong("delivery"));
+    webhooks.redeliver(
+        request.access(),
+        getHookId(request),
+        request.pathParamAsLong("delivery"),
+        request.requestId());
     redirectToHook(request, getHookId(request));
   }
 

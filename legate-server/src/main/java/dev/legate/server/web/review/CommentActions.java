@@ -58,7 +58,8 @@ public final class CommentActions {
     actions.post("/drafts/{id}", this::editDraft);
     actions.post("/drafts/{id}/delete", this::deleteDraft);
     actions.post(
-        "/drafts/discard", request -> drafts.discardDraft(request.access(), getNumber(request)));
+        "/drafts/discard",
+        request -> drafts.discardDraft(request.access(), getNumber(request), request.requestId()));
     actions.post("/drafts/publish", this::publishDraft);
     routes.post(
         "/{owner}/{repo}/preview", AccessRule.projectMetadata(Permission.READ), this::showPreview);
@@ -105,7 +106,7 @@ public final class CommentActions {
       comment.setResolved(true);
     }
     if (form.has("draft")) {
-      drafts.addComment(request.access(), getNumber(request), comment.build());
+      drafts.addComment(request.access(), getNumber(request), comment.build(), request.requestId());
     } else {
       publishBatch(
           request,
@@ -156,11 +157,13 @@ public final class CommentActions {
         request.access(),
         getNumber(request),
         request.pathParamAsLong("id"),
-        Form.fromBody(request).getText("body"));
+        Form.fromBody(request).getText("body"),
+        request.requestId());
   }
 
   private void deleteDraft(RequestContext request) {
-    drafts.deleteComment(request.access(), getNumber(request), request.pathParamAsLong("id"));
+    drafts.deleteComment(
+        request.access(), getNumber(request), request.pathParamAsLong("id"), request.requestId());
   }
 
   private void showPreview(RequestContext request) {

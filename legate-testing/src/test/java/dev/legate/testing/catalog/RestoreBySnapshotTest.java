@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.catalog.WebhookReceiver.Received;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.kohsuke.github.GHEventPayload;
 import org.kohsuke.github.GHIssueState;
 
-class WebhookRestoreTest {
+class RestoreBySnapshotTest {
   /** The events of this many tags exceed one batch. */
   private static final int TAG_COUNT = 60;
 
@@ -32,7 +33,7 @@ class WebhookRestoreTest {
   @TempDir Path directory;
 
   @Test
-  void rebuildsEventsOfSnapshotInOrderWithSameDeliveryIds() throws IOException {
+  void rebuildsWebhookEventsAndResumesMergeWhenReady() throws IOException {
     try (WebhookReceiver receiver = new WebhookReceiver();
         TestCluster cluster =
             TestCluster.builder()
@@ -53,6 +54,8 @@ class WebhookRestoreTest {
           Map.of("events", List.of("*"), "config", Map.of("url", receiver.getUrl())));
       Path backup = directory.resolve("backup.zip");
       site.runCli(user, "backup", "create", backup.toString()).requireSuccess();
+      TestProject other = cluster.createProject(user);
+      String statusPath = requestAutoMerge(site, user, other);
 
       git.run(
           Stream.concat(
@@ -87,11 +90,13 @@ class WebhookRestoreTest {
       git.run("push", "origin", ":bangalore/topic");
       List<Received> original = receiver.awaitDeliveries(200, EVENT_COUNT);
       cluster.awaitConvergence();
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(() ->
-              primary.get(project.legateApiPath("/outbox")).path("retainedRecords").asLong(-1)
-                  == 0);
+      for (TestProject trimmed : List.of(project, other)) {
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() ->
+                primary.get(trimmed.legateApiPath("/outbox")).path("retainedRecords").asLong(-1)
+                    == 0);
+      }
 
       cluster.restoreSite(site, backup);
       receiver.setResponseStatus(202);
@@ -119,6 +124,24 @@ class WebhookRestoreTest {
       assertThat(receiver.awaitDeliveries(202, EVENT_COUNT + 2).getLast().body())
           .contains("refs/heads/bangalore/restored")
           .doesNotContain("\"rebuilt\"");
+
+      replica.post(statusPath, Map.of("state", "success", "context", "ci"));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> replica.get(other.apiPath("/pulls")).isEmpty());
     }
+  }
+
+  /** Returns the path for the commit status that the merge waits for. */
+  private static String requestAutoMerge(TestSite site, TestUser user, TestProject project) {
+    TrackedBranch main = new TrackedBranch(user, project, "main");
+    main.push(site);
+    site.api(user)
+        .put(
+            project.apiPath("/branches/main/protection"),
+            Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
+    main.fork("bangalore/topic").push(site, "review.create", "review.auto_merge");
+    return project.apiPath(
+        "/statuses/" + site.api(user).get(project.apiPath("/pulls")).at("/0/head/sha").asText());
   }
 }

@@ -1,0 +1,171 @@
+package dev.legate.testing.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.catalog.WebhookReceiver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write that is repeated under one Idempotency-Key succeeds again, and has no second effect. */
+class RepeatedWriteTest {
+  private static final Map<String, ?> COMMENT =
+      Map.of("path", "app.txt", "line", 1, "body", "Text");
+
+  private final ReviewFixture fixture;
+  private final RestClient admin;
+  private final int number;
+
+  RepeatedWriteTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    admin = fixture.replica.api(fixture.cluster.admin());
+    number = fixture.openReview(fixture.replica, "topic", "app.txt", "text\n");
+  }
+
+  @Test
+  void repeatsWritesOfHooksAndDrafts() throws IOException {
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      String hookPath =
+          createTwice(
+              fixture.project.apiPath("/hooks"),
+              Map.of("config", Map.of("url", receiver.getUrl())));
+      sendTwice("POST", hookPath + "/pings", null);
+      sendTwice("POST", hookPath + "/deliveries/1/attempts", null);
+      assertThat(admin.get(hookPath + "/deliveries")).hasSize(2);
+      assertRepeatKeeps(
+          "PATCH",
+          hookPath,
+          Map.of("active", false),
+          () -> admin.patch(hookPath, Map.of("active", true)),
+          hookPath);
+      sendTwice("DELETE", hookPath, null);
+    }
+
+    String draftPath = fixture.formatReviewPath(number, "/draft");
+    sendTwice("DELETE", createTwice(draftPath + "/comments", COMMENT), null);
+    assertThat(admin.get(draftPath).path("comments")).isEmpty();
+    String pendingId = admin.get(fixture.formatPullPath(number, "")).path("id").asText();
+    for (String path :
+        List.of(draftPath, fixture.formatPullPath(number, "/reviews/" + pendingId))) {
+      assertRepeatKeeps(
+          "DELETE", path, null, () -> admin.post(draftPath + "/comments", COMMENT), draftPath);
+    }
+  }
+
+  @Test
+  void repeatsDeletionsInProject() {
+    long threadId = fixture.commentOnLine(fixture.replica, number, 1, "Text");
+    String resolutionPath =
+        fixture.formatReviewPath(number, "/threads/" + threadId + "/resolution");
+    String autoMergePath = fixture.formatReviewPath(number, "/auto-merge");
+    String reviewersPath = fixture.formatPullPath(number, "/requested_reviewers");
+    Map<String, ?> reviewers = Map.of("reviewers", List.of(fixture.chen.login()));
+    String filePath = fixture.project.apiPath("/contents/app.txt");
+    String commentId =
+        admin.post(fixture.formatIssuePath(number, "/comments"), COMMENT).path("id").asText();
+    admin.post(fixture.formatIssuePath(number, "/labels"), List.of("first", "second"));
+    admin.post(reviewersPath, reviewers);
+    admin.put(resolutionPath, null);
+    admin.put(autoMergePath, null);
+
+    sendTwice("DELETE", reviewersPath, reviewers);
+    sendTwice(
+        "DELETE",
+        filePath,
+        Map.of("message", "Delete", "sha", admin.get(filePath).path("sha").asText()));
+    deleteTwice(
+        resolutionPath,
+        autoMergePath,
+        fixture.formatReviewPath(number, "/attention/" + fixture.asha.login()),
+        fixture.formatIssuePath(number, "/labels/first"),
+        fixture.formatIssuePath(number, "/labels"),
+        fixture.project.apiPath("/pulls/comments/" + threadId),
+        fixture.project.apiPath("/issues/comments/" + commentId),
+        fixture.project.apiPath("/git/refs/heads/bangalore/topic"),
+        fixture.project.apiPath("/branches/main/protection"),
+        fixture.project.apiPath("/collaborators/" + fixture.ben.login()));
+    // The status changes from 202 to 204 once every site has stopped writing.
+    sendWithKey("DELETE", fixture.project.apiPath(""), null);
+    sendWithKey("DELETE", fixture.project.apiPath(""), null);
+  }
+
+  @Test
+  void repeatsDeletionsInCatalog() {
+    String login = fixture.ben.login();
+    String organization = "/orgs/org-" + login;
+    String teamPath = "/api/v3" + organization + "/teams/team";
+    String tokensPath = "/api/v3/admin/users/" + login + "/authorizations";
+    String grantPath = teamPath + "/repos/org-" + login + "/project";
+    String userPath = "/api/v3/users/" + login;
+    admin.post("/api/v3/admin/organizations", Map.of("login", "org-" + login));
+    admin.post("/api/v3" + organization + "/teams", Map.of("name", "team"));
+    admin.post("/api/v3" + organization + "/repos", Map.of("name", "project"));
+    deleteTwice(
+        tokensPath + "/" + admin.post(tokensPath, Map.of()).path("id").asText(), tokensPath);
+    for (String path :
+        List.of(
+            grantPath,
+            teamPath + "/memberships/" + login,
+            "/api/v3" + organization + "/memberships/" + login,
+            userPath + "/site_admin",
+            userPath + "/suspended")) {
+      admin.put(path, Map.of());
+      deleteTwice(path);
+    }
+    deleteTwice(teamPath, "/api/legate/v1/rescue-notices");
+
+    String suspensionsPath = "/api/legate/v1/local-suspensions";
+    String suspensionPath = suspensionsPath + "/" + login;
+    assertRepeatKeeps(
+        "DELETE", suspensionPath, null, () -> admin.put(suspensionPath, null), suspensionsPath);
+    admin.delete(suspensionPath);
+    String defaultsPath = "/api/legate/v1" + organization + "/lease-defaults";
+    Map<String, ?> leaseDefault = Map.of("scope", "refs/heads/team", "site", "bangalore");
+    assertRepeatKeeps(
+        "DELETE",
+        defaultsPath + "?scope=refs/heads/team",
+        null,
+        () -> admin.put(defaultsPath, leaseDefault),
+        defaultsPath);
+  }
+
+  /** Checks that a repeat does not undo {@code laterWrite}, which {@code statePath} shows. */
+  private void assertRepeatKeeps(
+      String method, String path, @Nullable Object body, Runnable laterWrite, String statePath) {
+    sendWithKey(method, path, body);
+    laterWrite.run();
+    JsonNode expected = admin.get(statePath);
+    sendWithKey(method, path, body);
+    assertThat(admin.get(statePath)).as(path).isEqualTo(expected);
+  }
+
+  /** Returns the path of the new item. */
+  private String createTwice(String path, Object body) {
+    return path + "/" + sendTwice("POST", path, body).json().path("id").asText();
+  }
+
+  private void deleteTwice(String... paths) {
+    List.of(paths).forEach(path -> sendTwice("DELETE", path, null));
+  }
+
+  @CanIgnoreReturnValue
+  private RestResponse sendTwice(String method, String path, @Nullable Object body) {
+    int expectedStatus = sendWithKey(method, path, body).status();
+    RestResponse repeat = sendWithKey(method, path, body);
+    assertThat(repeat.status()).as(path).isEqualTo(expectedStatus);
+    return repeat;
+  }
+
+  @CanIgnoreReturnValue
+  private RestResponse sendWithKey(String method, String path, @Nullable Object body) {
+    return admin.send(method, path, body, Map.of("Idempotency-Key", "key")).requireSuccess();
+  }
+}
