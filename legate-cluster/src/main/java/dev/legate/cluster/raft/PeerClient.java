@@ -193,6 +193,9 @@ final class PeerClient implements AutoCloseable {
   private final class Pool {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
+    /** Every heartbeat and poll of every shard would otherwise dial a node that is down. */
+    private static final Duration HANDSHAKE_RETRY_INTERVAL = Duration.ofMillis(100);
+
     private final String node;
     private final Semaphore permits = new Semaphore(MAX_CALLS_PER_PEER);
 
@@ -200,6 +203,7 @@ final class PeerClient implements AutoCloseable {
     private final Deque<PeerConnection> idle = new ConcurrentLinkedDeque<>();
     private final Semaphore idleCount = new Semaphore(0);
     private Future<?> handshake = CompletableFuture.completedFuture(true);
+    private Deadline nextHandshakeRetry = Deadline.after(Duration.ZERO);
 
     Pool(String node) {
       this.node = node;
@@ -249,7 +253,9 @@ final class PeerClient implements AutoCloseable {
     }
 
     private synchronized Future<?> startOrJoinHandshake() {
-      if (handshake.isDone()) {
+      if (handshake.state() == Future.State.SUCCESS
+          || (handshake.isDone() && nextHandshakeRetry.isExpired())) {
+        nextHandshakeRetry = Deadline.after(HANDSHAKE_RETRY_INTERVAL);
         FutureTask<?> task =
             new FutureTask<>(() -> {
               NodeAddress address =
