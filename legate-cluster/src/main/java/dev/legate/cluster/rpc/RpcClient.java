@@ -3,7 +3,6 @@ package dev.legate.cluster.rpc;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.tls.TlsFiles;
 import io.grpc.ChannelCredentials;
-import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,11 +18,7 @@ public final class RpcClient implements AutoCloseable {
 
   public RpcClient(String site, TlsFiles tls) throws IOException {
     this.site = site;
-    credentials =
-        TlsChannelCredentials.newBuilder()
-            .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
-            .trustManager(tls.authority().toFile())
-            .build();
+    credentials = RpcCredentials.createForClient(tls);
   }
 
   /**

@@ -14,10 +14,8 @@ import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
-import io.grpc.ServerCredentials;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
-import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -63,14 +61,8 @@ public final class RpcServer implements AutoCloseable {
 
   public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
     this.site = site;
-    ServerCredentials credentials =
-        TlsServerCredentials.newBuilder()
-            .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
-            .trustManager(tls.authority().toFile())
-            .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
-            .build();
     server =
-        NettyServerBuilder.forAddress(bindAddress, credentials)
+        NettyServerBuilder.forAddress(bindAddress, RpcCredentials.createForServer(tls))
             .directExecutor()
             .fallbackHandlerRegistry(new MethodRegistry())
             .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)

@@ -23,6 +23,9 @@ import javax.net.ssl.TrustManagerFactory;
  * @param privateKey the node's unencrypted PKCS #8 key
  */
 public record TlsFiles(Path authority, Path certificate, Path privateKey) {
+  /** A store never leaves memory, so the key derivation of PKCS #12 would only delay start-up. */
+  public static final String KEY_STORE_TYPE = "JKS";
+
   /** Returns the files that {@link CertificateAuthority#issue} writes to {@code directory}. */
   public static TlsFiles inDirectory(Path directory) {
     return new TlsFiles(
@@ -64,7 +67,7 @@ public record TlsFiles(Path authority, Path certificate, Path privateKey) {
     }
   }
 
-  static X509Certificate[] readCertificates(Path file) throws IOException {
+  public static X509Certificate[] readCertificates(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       X509Certificate[] certificates = CertificateUtils.getX509Certificates(input);
       if (certificates.length == 0) {
@@ -76,7 +79,7 @@ public record TlsFiles(Path authority, Path certificate, Path privateKey) {
     }
   }
 
-  static PrivateKey readPrivateKey(Path file) throws IOException {
+  public static PrivateKey readPrivateKey(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       return CertificateUtils.getPrivateKey(input);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -85,8 +88,7 @@ public record TlsFiles(Path authority, Path certificate, Path privateKey) {
   }
 
   private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
-    // The store never leaves memory, so the key derivation of PKCS #12 would only delay start-up.
-    KeyStore store = KeyStore.getInstance("JKS");
+    KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
     store.load(null, null);
     return store;
   }
