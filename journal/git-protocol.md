@@ -32,3 +32,16 @@ That added [40% to a push over HTTPS](push-transports.md), and HAProxy dropped t
 reversed: only a push that starts a connection can be a repeat. Its refusal is reported as an unknown outcome.
 The checker's author noticed that a repeat could still apply twice if somebody reverted the ref in between, so it
 is also compared with the ref's last five minutes.
+
+An HTTP proxy hides the client's connection unless it sets `X-First-Request`, and a proxy that adds no header cannot even be
+detected. The two copies are the same bytes, so only stored state can relate them.
+
+| Option | Why not |
+|---|---|
+| Report every refusal behind a proxy as unknown | A protected branch would never be refused clearly. |
+| A nonce in the advertisement | Git echoes none. A redirect to a URL with one prints a warning and costs a round trip. |
+| Derive the request ID from the content | The same push, run again after a revert, would be acknowledged without effect. |
+| Derive the attempt ID from the content | Chosen. A refusal supersedes it, and then looks for an applied or forwarded copy. |
+
+An accepted local push costs three more lookups and no commit. A refusal and a forward each cost one more commit. A copy that no
+node has read yet would get the next attempt ID, so the user's last refused push stays refused until their next advertisement.

@@ -62,8 +62,19 @@ took effect after all.
 | Store the attempt before sending it | Chosen. Only a forward with an `Idempotency-Key` pays for the extra commit. |
 
 The owner's refusal of a repeat does not settle the matter by itself: TCP may still deliver the first
-attempt. So the repeat names the unanswered attempts, and the owner stores them as superseded. An
-attempt whose handler is already running at that moment is not stopped.
+attempt. So the repeat names the unanswered attempts, and the owner stores them as superseded. At
+first the owner checked that only on arrival, which missed an attempt whose handler was already running. The command now
+names its attempt, and the state machine checks it.
+
+Reading the path with three sites showed three more gaps. The primary could start to relay an attempt after it was
+superseded, so the entry that begins a relayed attempt is now checked in the same way. It refused a repeated merge as
+disconnected although it had relayed the first attempt. And one replica's answer settled an attempt that had gone to another.
+
+Each new entry used to scan all of the project's entries for expired ones. An index by time would have doubled the writes and
+missed the stored entries. The keys are random, so the 16 entries after the new key are a fair sample.
+
+An attempt that stalls before its own site has stored it is not covered. Only storing each refusal under its key would
+cover it, and then a blocked merge could never be retried under that key.
 
 ## Restores
 
@@ -75,6 +86,26 @@ random number gives an unused one, and a counter written into the archive would 
 operator therefore states the number of earlier restores. That is an option of `site recover`, not of
 `backup restore`, because every node must restore the same bytes, and because a primary may learn only
 afterwards that its last replica is gone.
+
+A restored replica ended its recovery without review numbers. The primary granted blocks only to an incarnation that the
+project's stream had announced, and that record is the last of the replica's backlog.
+
+| Option | Why not |
+|---|---|
+| Stay in recovery until the grants arrive | The site would be unavailable for the whole drain of its backlog. |
+| The primary writes the incarnation change | The backlog still consumes numbers of the old blocks, and would fail verification. |
+| Grant blocks to a future incarnation | Chosen. They wait in `SiteState.successors`, so a grant commutes with the backlog and with the adoption. |
+
+The grant is committed while the primary answers the digest exchange, so it adds no round trip, but the recovery receives one
+more record for each project. One successor is not enough: after two restores, the backlog can hold the first adoption and
+reviews from its blocks.
+
+The same fault had a lasting form. A project created after the restore listed the replica with incarnation 0, so the
+replica's first write there voided its blocks. `JoinSites` now carries the incarnations.
+
+Two sites that were restored together, each with undelivered records, waited for each other for ever, because a recovering
+site sent nothing. The simulator had always let it send. `force-recovery --accept-data-loss` left it to the operator to start a
+recovery once the site was already taking writes; the node now starts it.
 
 ## Sharing a call between projects
 

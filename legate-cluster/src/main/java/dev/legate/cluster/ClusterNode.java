@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.BackupWriter;
+import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
@@ -64,6 +65,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final ProjectDirectory projectDirectory;
   private final LeaderDuties leaderDuties;
   private final NodeAdministration administration;
+  private final DataLossMarker dataLossMarker;
   private final List<PeriodicTask> tasks;
   private final Deadline startupDeadline = Deadline.after(STARTUP_TIMEOUT);
   private volatile BooleanSupplier serverStarted = () -> true;
@@ -82,6 +84,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             settings.tls());
     rpcServer.refuseNonMembers(caller ->
         caller.site().equals(settings.site()) && !context.topology().isMember(caller.node()));
+    dataLossMarker = new DataLossMarker(settings.dataDirectory());
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
     projectDirectory = new ProjectDirectory(this, localCatalog);
@@ -310,6 +313,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public List<String> listRemovedNodes() {
     return context.topology().get().getRemovedNodesList();
+  }
+
+  @Override
+  public DataLossMarker dataLossMarker() {
+    return dataLossMarker;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcServer;
@@ -97,6 +98,8 @@ public interface SiteCluster {
 
   /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
   boolean isDiskBehind();
+
+  DataLossMarker dataLossMarker();
 
   void addRecordListener(RecordListener listener);
 

@@ -34,6 +34,7 @@ public final class ForcedRecovery {
   }
 
   private final OfflineNode node;
+  private final DataLossMarker dataLossMarker;
   private final String self;
   private final Set<String> lostNodes;
   private final SortedMap<Integer, Action> plan = new TreeMap<>();
@@ -42,6 +43,7 @@ public final class ForcedRecovery {
   public ForcedRecovery(NodeSettings settings, NodeStore store, Set<String> lostNodes)
       throws IOException {
     node = new OfflineNode(settings, store);
+    dataLossMarker = new DataLossMarker(settings.dataDirectory());
     self = settings.self().name();
     this.lostNodes = Set.copyOf(lostNodes);
     Topology topology = node.readTopology();
@@ -88,6 +90,7 @@ public final class ForcedRecovery {
   }
 
   private void continueFromThisCopy(int shardId) throws IOException {
+    dataLossMarker.create();
     try {
       // Any of these entries may have been acknowledged.
       node.getDirectory(shardId).applyWholeLog(node.createApplier(shardId));

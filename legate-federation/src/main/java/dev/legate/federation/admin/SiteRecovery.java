@@ -93,12 +93,7 @@ public final class SiteRecovery {
             .orElse(marker.isEmpty() ? ANNOUNCED : marker);
     requireIncarnationSource(newMarker, listRequiredPeers());
     if (!newMarker.equals(marker)) {
-      site.writeLocal(
-          CATALOG_ID,
-          LocalMutation.newBuilder()
-              .setKey(LocalSite.RESTORED_KEY)
-              .setExpectedValue(marker)
-              .setValue(newMarker));
+      site.writeLocal(CATALOG_ID, replaceMarker(marker, newMarker));
     }
   }
 
@@ -143,6 +138,9 @@ public final class SiteRecovery {
 
   private void recoverIfRestored() {
     recovering = site.isRecovering();
+    if (site.cluster().dataLossMarker().isPresent()) {
+      announceDataLoss();
+    }
     if (!recovering || !site.isCoordinator()) {
       return;
     }
@@ -171,6 +169,24 @@ public final class SiteRecovery {
         "Recovered {} projects; site {} accepts writes again", projectIds.size() - 1, site.name());
   }
 
+  /** The lost writes may have used numbers and released leases, as those after a backup have. */
+  private void announceDataLoss() {
+    ByteString marker = findMarker().orElse(ByteString.EMPTY);
+    // A recovery that has taken its incarnation starts again, because it may be past this shard.
+    if (marker.isEmpty() || marker.equals(ADOPTED)) {
+      site.writeLocal(CATALOG_ID, replaceMarker(marker, ANNOUNCED));
+      site.cluster().syncCatalog();
+    }
+    site.cluster().dataLossMarker().delete();
+  }
+
+  private static LocalMutation.Builder replaceMarker(ByteString expected, ByteString replacement) {
+    return LocalMutation.newBuilder()
+        .setKey(LocalSite.RESTORED_KEY)
+        .setExpectedValue(expected)
+        .setValue(replacement);
+  }
+
   private List<String> listRequiredPeers() {
     return site.loadTopology().listPeers().stream().filter(peer -> !isAbandoned(peer)).toList();
   }
@@ -194,10 +210,7 @@ public final class SiteRecovery {
     site.writeLocal(
         CATALOG_ID,
         LocalSite.putIncarnation(site.name(), incarnation),
-        LocalMutation.newBuilder()
-            .setKey(LocalSite.RESTORED_KEY)
-            .setExpectedValue(marker)
-            .setValue(ADOPTED));
+        replaceMarker(marker, ADOPTED));
     site.cluster().syncCatalog();
     logger.info("Site {} is recovering as incarnation {} from {}", site.name(), incarnation, peers);
     return incarnation;

@@ -93,8 +93,9 @@ public final class LocalSite {
   }
 
   public boolean isRecovering() {
-    return cluster.catalog().local().find(RESTORED_KEY).isPresent()
-        && cluster.syncCatalog().local().find(RESTORED_KEY).isPresent();
+    return cluster.dataLossMarker().isPresent()
+        || (cluster.catalog().local().find(RESTORED_KEY).isPresent()
+            && cluster.syncCatalog().local().find(RESTORED_KEY).isPresent());
   }
 
   /** Returns the highest incarnation that {@code site} is known to have taken. */
@@ -125,7 +126,7 @@ public final class LocalSite {
     if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s was restored from a backup and is unavailable until it has recovered its later records from %s"
+          "%s was restored from a backup or rolled back, and is unavailable until it has recovered its later records from %s"
               .formatted(name(), String.join(", ", topology.listPeers())));
     }
   }
@@ -136,7 +137,7 @@ public final class LocalSite {
       requireReadable();
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s was restored from a backup and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`"
+          "%s was restored from a backup or rolled back, and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`"
               .formatted(name()));
     }
     if (isRetired()) {

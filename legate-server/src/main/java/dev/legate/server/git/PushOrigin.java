@@ -9,8 +9,4 @@ package dev.legate.server.git;
  * @param mayBeRepeat the connection suggests that this request is such a repeat
  */
 public record PushOrigin(
-    String requestId, String baseUrl, boolean clientRepeats, boolean mayBeRepeat) {
-  public PushOrigin(String requestId, String baseUrl, boolean mayBeRepeat) {
-    this(requestId, baseUrl, /* clientRepeats= */ mayBeRepeat, mayBeRepeat);
-  }
-}
+    String requestId, String baseUrl, boolean clientRepeats, boolean mayBeRepeat) {}

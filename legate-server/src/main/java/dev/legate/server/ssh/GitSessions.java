@@ -106,7 +106,11 @@ final class GitSessions {
         git.pushes()
             .receive(
                 access,
-                new PushOrigin(session.getRequestId(), baseUrl, /* mayBeRepeat= */ false),
+                new PushOrigin(
+                    session.getRequestId(),
+                    baseUrl,
+                    /* clientRepeats= */ false,
+                    /* mayBeRepeat= */ false),
                 input,
                 output);
       } else {

@@ -131,6 +131,14 @@ class NodeCommandTest {
           StockGit.clone(directory.resolve("clone"), site.node(2).remoteUrl(admin, project));
       clone.run("fsck", "--strict");
       assertThat(clone.resolveRevision("HEAD")).isEqualTo(laterId);
+
+      // The lost nodes may have issued numbers that the last one does not know.
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/topic").stderr())
+          .contains("read-only");
+      site.runCli(admin, "site", "recover", "--restores-since-backup=0").requireSuccess();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> git.tryRun("push", "origin", "HEAD:refs/heads/topic").isSuccessful());
     }
   }
 
