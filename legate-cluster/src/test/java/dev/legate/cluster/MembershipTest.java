@@ -110,6 +110,26 @@ class MembershipTest {
   }
 
   @Test
+  void returningNodeFollowsALeaderThatJoinedInItsAbsence() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
+      site.stop("c");
+      NodeAddress address = site.configureSpareNode("d");
+      site.start("d");
+      site.getNode("a").administration().replaceNode("b", address);
+      TestSite.waitUntil(() -> site.getNode("a").listRemovedNodes().contains("b"));
+      site.stop("b");
+      site.getNode("a").drain();
+      TestSite.waitUntil(() -> site.getNode("d").isLeader(SiteCluster.METADATA_SHARD_ID));
+
+      site.addSeed("c", address);
+      site.start("c");
+
+      site.awaitReady("c");
+      assertThat(site.getNode("c").listNodes()).contains(address);
+    }
+  }
+
+  @Test
   void joinsThroughOneSeedThatIsNoMajority() throws IOException {
     try (TestSite site = TestSite.create(directory, "a")) {
       for (String node : List.of("b", "c", "d")) {

@@ -115,6 +115,20 @@ final class TestSite implements AutoCloseable {
     return address;
   }
 
+  /** Takes effect at the next start of {@code node}. */
+  void addSeed(String node, NodeAddress seed) {
+    NodeSettings previous = settings.get(node);
+    settings.put(
+        node,
+        new NodeSettings(
+            SITE,
+            previous.self(),
+            previous.bindHost(),
+            previous.dataDirectory(),
+            previous.tls(),
+            Stream.concat(previous.seeds().stream(), Stream.of(seed)).toList()));
+  }
+
   NodeSettings getSettings(String node) {
     return settings.get(node);
   }

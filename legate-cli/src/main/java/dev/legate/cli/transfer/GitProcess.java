@@ -53,7 +53,13 @@ record GitProcess(Path directory, String siteUrl, String token) {
 
   @CanIgnoreReturnValue
   String run(List<String> arguments, String input) {
-    var builder = new ProcessBuilder("git").directory(directory.toFile());
+    return run(arguments, input, ProcessBuilder.Redirect.PIPE);
+  }
+
+  @CanIgnoreReturnValue
+  String run(List<String> arguments, String input, ProcessBuilder.Redirect standardOutput) {
+    var builder =
+        new ProcessBuilder("git").directory(directory.toFile()).redirectOutput(standardOutput);
     builder.command().addAll(arguments);
     Map<String, String> environment = builder.environment();
     environment.remove("GIT_DIR");

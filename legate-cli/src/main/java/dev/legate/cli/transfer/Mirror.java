@@ -2,6 +2,7 @@ package dev.legate.cli.transfer;
 
 import com.google.common.collect.Lists;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.client.RestClient;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +20,7 @@ final class Mirror {
   /** Keeps each push well within the server's limits, and bounds the work that a failure loses. */
   private static final long MAX_OBJECTS_PER_PUSH = 200_000;
 
-  private static final int MAX_REFS_PER_PUSH = 500;
-
-  /**
-   * A repository with the mirror's objects and no refs: Git compares each refspec with every ref.
-   */
+  /** A repository with the mirror's objects and no refs, so that replace refs have no effect. */
   private static final String PUSH_DIRECTORY = "push.git";
 
   private final GitProcess git;
@@ -92,7 +90,12 @@ final class Mirror {
 
   /** Pushes a large history in steps along the first parents of {@code branch}. */
   void pushHistoryInSteps(
-      String branch, @Nullable String targetId, long maxPushBytes, Consumer<String> progress) {
+      RefPusher pusher,
+      String branch,
+      @Nullable String targetId,
+      long maxPushBytes,
+      Consumer<String> progress)
+      throws IOException {
     List<String> range = targetId == null ? List.of(branch) : List.of(branch, "^" + targetId);
     long objectCount = Long.parseLong(listRevisions(range, "--objects", "--count").strip());
     long bytes = Long.parseLong(listRevisions(range, "--objects", "--disk-usage").strip());
@@ -107,19 +110,13 @@ final class Mirror {
         Lists.partition(commits, (int) Math.ceilDiv(commits.size(), stepCount));
     for (int index = 0; index < steps.size(); index++) {
       progress.accept("pushing history, part %d of %d".formatted(index + 1, steps.size()));
-      push(List.of(steps.get(index).getLast() + ":" + branch));
+      pusher.pushRefs(Map.of(branch, steps.get(index).getLast()));
     }
   }
 
-  /** Pushes without force, so an import never discards what users have pushed to the project. */
-  void push(List<String> refspecs) {
-    for (List<String> batch : Lists.partition(refspecs, MAX_REFS_PER_PUSH)) {
-      List<String> arguments =
-          new ArrayList<>(
-              List.of("push", "--quiet", "--no-verify", "--no-follow-tags", "--", targetUrl));
-      arguments.addAll(batch);
-      git.inDirectory(git.directory().resolve(PUSH_DIRECTORY)).run(arguments, "");
-    }
+  RefPusher createPusher(RestClient api, RemoteRefs target) {
+    return new RefPusher(
+        git.inDirectory(git.directory().resolve(PUSH_DIRECTORY)), api, targetUrl, target);
   }
 
   void delete() throws IOException {

@@ -65,14 +65,16 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
   }
 
   private void pushRefs(
-      Mirror mirror, ImportPlan plan, RemoteRefs target, Consumer<String> progress) {
+      Mirror mirror, ImportPlan plan, RemoteRefs target, Consumer<String> progress)
+      throws IOException {
+    RefPusher pusher = mirror.createPusher(api, target);
     List<String> pending = plan.listPendingNames(target);
     String branch = RefNames.BRANCH_PREFIX + plan.defaultBranch();
     if (pending.contains(branch)) {
       mirror.pushHistoryInSteps(
-          branch, target.idsByName().get(branch), options.maxPushBytes(), progress);
+          pusher, branch, target.idsByName().get(branch), options.maxPushBytes(), progress);
     }
-    mirror.push(pending.stream().map(name -> plan.idsByName().get(name) + ":" + name).toList());
+    pusher.pushRefs(plan.idsByName());
   }
 
   private boolean createProjectIfMissing(ProjectName project, String defaultBranch) {

@@ -58,6 +58,8 @@ class NodeLifecycleTest {
           .isEqualTo(commitId);
       JsonNode commit = node.api(user).get(project.apiPath("/commits?path=a%20100%25.bin")).path(0);
       assertThat(commit.path("sha").asText()).isEqualTo(commitId);
+      assertThat(node.api(user).get(project.apiPath("")).path("size").asInt())
+          .isGreaterThan(2 << 10);
     }
   }
 

@@ -10,12 +10,15 @@ import dev.legate.server.http.Json;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,46 @@ class ImportExportTest {
     copy.run("lfs", "install", "--local");
     copy.run("pull", "origin", "main");
     assertThat(copy.directory().resolve("assets/logo.bin")).hasContent("large content");
+  }
+
+  @Test
+  void importsManyRefsWithoutListingThemForEachBatchAndNeverForces() throws IOException {
+    StockGit source = createSource("many", "--initial-branch=main");
+    source.commitFile("README", "text", "Start");
+    source.run("tag", "--annotate", "--message=Key", "key", "HEAD:README");
+    StringBuilder script = new StringBuilder();
+    for (int mark = 1; mark <= 1100; mark++) {
+      script.append(
+          "commit refs/heads/b%d\nmark :%<d\ncommitter A <a@example.com> %<d +0000\ndata 0\nfrom %s\n"
+              .formatted(mark, mark == 1 ? "refs/heads/main" : ":" + mark / 2));
+    }
+    ProcessResult.run(
+            new ProcessBuilder("git", "fast-import")
+                .directory(source.directory().toFile())
+                .redirectInput(Files.writeString(directory.resolve("script"), script).toFile()),
+            TestCluster.TIMEOUT)
+        .requireSuccess();
+    var project = new TestProject(user.login(), "many");
+
+    assertThat(runImport().requireSuccess().stderr()).contains("1102 refs verified");
+
+    List<String> logLines = new ArrayList<>();
+    for (TestNode node : site.nodes()) {
+      logLines.addAll(Files.readAllLines(cluster.process(node).getLogFile()));
+    }
+    assertThat(logLines)
+        .filteredOn(line -> line.contains(project.fullName() + ".git/info/refs"))
+        .hasSizeBetween(1, 2);
+
+    String rewrittenId = source.resolveRevision("b9");
+    source.run("update-ref", "refs/heads/b9", "b8");
+    source.run("update-ref", "refs/heads/b99", "b198");
+
+    assertThat(runImport().stderr())
+        .contains("1 refs were rejected", "refs/heads/b9 is not a fast-forward");
+    assertThat(source.listRemoteRefs(site.remoteUrl(user, project)))
+        .containsEntry("refs/heads/b9", rewrittenId)
+        .containsEntry("refs/heads/b99", source.resolveRevision("b198"));
   }
 
   @Test
