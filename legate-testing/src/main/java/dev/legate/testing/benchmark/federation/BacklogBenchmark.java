@@ -88,7 +88,7 @@ public final class BacklogBenchmark extends FederationBenchmark {
                 new TrackedBranch(
                     user, idleProject, cluster.replica().name() + "/" + UUID.randomUUID());
             branches.add(branch);
-            branch.measureLag(cluster, lag);
+            branch.measureLag(cluster, TrackedBranch.SMALL_PUSH_BYTES, lag);
           };
 
       load.warmUp(duration);

@@ -33,6 +33,9 @@ public final class ReplicationBenchmark extends FederationBenchmark {
   @Option(names = "--probe-rate", description = "Timed requests of each kind per second.")
   private double probeRate = 4;
 
+  @Option(names = "--probe-bytes", description = "Size of each timed push.")
+  private int probeBytes = TrackedBranch.SMALL_PUSH_BYTES;
+
   @Option(names = "--cost-rate", description = "Pushes per second while the CPU time is measured.")
   private double costRate = 200;
 
@@ -72,15 +75,15 @@ public final class ReplicationBenchmark extends FederationBenchmark {
     phase.addProbe(
         "lag",
         probeRate,
-        lag -> trackBranch(createBranch.apply(cluster.replica())).measureLag(cluster, lag));
+        lag -> trackBranch(createBranch.apply(cluster.replica())).measureLag(cluster, probeBytes, lag));
     phase.addOperation(
         "local push",
         probeRate,
-        () -> trackBranch(createBranch.apply(cluster.replica())).push(cluster.replica()));
+        () -> trackBranch(createBranch.apply(cluster.replica())).tryPush(cluster.replica(), probeBytes).requireAcknowledged());
     phase.addOperation(
         "forwarded push",
         probeRate,
-        () -> trackBranch(createBranch.apply(cluster.primary())).push(cluster.replica()));
+        () -> trackBranch(createBranch.apply(cluster.primary())).tryPush(cluster.replica(), probeBytes).requireAcknowledged());
     for (TestSite site : cluster.sites()) {
       phase.addProbe(
           "merge from " + site.name(),

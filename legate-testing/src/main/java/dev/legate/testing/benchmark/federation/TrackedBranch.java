@@ -138,8 +138,7 @@ public final class TrackedBranch {
   /**
    * Pushes at the replica, and measures the time from the answer until the primary has the push.
    */
-  void measureLag(ClusterClient cluster, Latencies lag) {
-    push(cluster.replica());
+  void measureLag(ClusterClient cluster, int byteCount, Latencies lag) { tryPush(cluster.replica(), byteCount).requireAcknowledged();
     lag.measure(() -> awaitVisible(cluster.primary()));
   }
 
