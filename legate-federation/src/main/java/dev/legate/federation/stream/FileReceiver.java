@@ -61,6 +61,11 @@ final class FileReceiver {
     }
   }
 
+  /** Returns when {@code file} is complete and durable, like an empty chunk at its end. */
+  void awaitFile(long projectId, StoredFile file) {
+    var _ = receiveChunk(projectId, FileChunk.newBuilder().setFile(file).setOffset(file.getSize()).build());
+  }
+
   private static FileProgress appendChunk(FileStore files, FileChunk chunk, long receivedBytes)
       throws IOException {
     long endOffset = chunk.getOffset() + chunk.getData().size();

@@ -55,6 +55,9 @@ final class ProjectStream implements AutoCloseable {
   /** A larger record, such as an import, is backlog from the start. */
   private static final long MAX_LIVE_BYTES = 64 << 20;
 
+  /** A live delivery follows files up to this size at once, which saves it a round trip. */
+  private static final long MAX_PIPELINED_FILE_BYTES = 1 << 20;
+
   /** Replaces the payload of a record for which the peer lacked objects or files. */
   private record Repair(long position, ObjectPayload payload) {}
 
@@ -62,7 +65,11 @@ final class ProjectStream implements AutoCloseable {
    * What a batch sends. Backlog drops its payloads while it waits for credit, and reads them again.
    */
   private record Content(
-      List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {}
+      List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {
+boolean isAwaitedByReceiver() {
+return liveDelivery.filter(delivery -> delivery.getFilesInFlightCount() > 0).isPresent();
+}
+}
 
   private final StreamContext context;
   private final LocalSite site;
@@ -131,14 +138,10 @@ final class ProjectStream implements AutoCloseable {
         boolean live = isLive(batch);
         flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
         Content content = readContent(batch, live);
-        filesSent =
-            CompletableFuture.allOf(
-                filesSent,
-                FileTransfer.sendAll(
-                    site,
-                    route,
-                    content.files(),
-                    byteCount -> acquireChunkPermit(byteCount, live)));
+        CompletableFuture<Void> transfer = FileTransfer.sendAll(site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
+if (!content.isAwaitedByReceiver()) {
+filesSent = CompletableFuture.allOf(filesSent, transfer);
+}
         deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
@@ -194,7 +197,10 @@ final class ProjectStream implements AutoCloseable {
             files.addAll(delivered.getObjects().getFilesList());
           }
         });
-    return new Content(
+if (live && files.stream().mapToLong(StoredFile::getSize).sum() <= MAX_PIPELINED_FILE_BYTES) {
+delivery = delivery.toBuilder().addAllFilesInFlight(files).build();
+}
+return new Content(
         files, delivery.getSerializedSize(), live ? Optional.of(delivery) : Optional.empty());
   }
 

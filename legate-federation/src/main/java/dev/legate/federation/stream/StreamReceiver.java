@@ -56,16 +56,17 @@ public final class StreamReceiver {
   private final LocalSite site;
   private final ProjectWatcher watcher;
   private final BacklogGate backlogGate;
+private final FileReceiver files;
   private final WaitingDeliveries waiting = new WaitingDeliveries();
 
   public StreamReceiver(LocalSite site, ProjectWatcher watcher, BacklogGate backlogGate) {
     this.site = site;
     this.watcher = watcher;
     this.backlogGate = backlogGate;
+this.files = new FileReceiver(site);
   }
 
   public void registerMethods(SiteTransport transport) {
-    FileReceiver files = new FileReceiver(site);
     transport.register(
         FileReceiver.SEND_CHUNK,
         Callers.PEERS_AND_RETIRED_SITES,
@@ -81,7 +82,8 @@ public final class StreamReceiver {
     }
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
-      List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
+delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
+List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
       return records.isEmpty()
           ? readResult(projectId).build()
           : applyRecords(sender, projectId, records, delivery.getBacklog());
