@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StagedPack implements Pack, AutoCloseable {
   /** Packs within all three limits travel inside the Raft entry and go to the hot tier. */
-  private static final int MAX_INLINE_PACK_BYTES = 128 << 10;
+  private static final int MAX_INLINE_PACK_BYTES = 512 << 10;
 
   private static final int MAX_INLINE_OBJECT_COUNT = 2048;
   private static final long MAX_INLINE_INFLATED_BYTES = PackFormat.MAX_IN_MEMORY_BYTES;
