@@ -63,7 +63,9 @@ final class FileReceiver {
 
   /** Returns when {@code file} is complete and durable, like an empty chunk at its end. */
   void awaitFile(long projectId, StoredFile file) {
-    var _ = receiveChunk(projectId, FileChunk.newBuilder().setFile(file).setOffset(file.getSize()).build());
+    var _ =
+        receiveChunk(
+            projectId, FileChunk.newBuilder().setFile(file).setOffset(file.getSize()).build());
   }
 
   private static FileProgress appendChunk(FileStore files, FileChunk chunk, long receivedBytes)

@@ -66,10 +66,10 @@ final class ProjectStream implements AutoCloseable {
    */
   private record Content(
       List<StoredFile> files, int deliveryBytes, Optional<Delivery> liveDelivery) {
-boolean isAwaitedByReceiver() {
-return liveDelivery.filter(delivery -> delivery.getFilesInFlightCount() > 0).isPresent();
-}
-}
+    boolean isAwaitedByReceiver() {
+      return liveDelivery.filter(delivery -> delivery.getFilesInFlightCount() > 0).isPresent();
+    }
+  }
 
   private final StreamContext context;
   private final LocalSite site;
@@ -138,10 +138,12 @@ return liveDelivery.filter(delivery -> delivery.getFilesInFlightCount() > 0).isP
         boolean live = isLive(batch);
         flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
         Content content = readContent(batch, live);
-        CompletableFuture<Void> transfer = FileTransfer.sendAll(site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
-if (!content.isAwaitedByReceiver()) {
-filesSent = CompletableFuture.allOf(filesSent, transfer);
-}
+        CompletableFuture<Void> transfer =
+            FileTransfer.sendAll(
+                site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
+        if (!content.isAwaitedByReceiver()) {
+          filesSent = CompletableFuture.allOf(filesSent, transfer);
+        }
         deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
@@ -197,10 +199,10 @@ filesSent = CompletableFuture.allOf(filesSent, transfer);
             files.addAll(delivered.getObjects().getFilesList());
           }
         });
-if (live && files.stream().mapToLong(StoredFile::getSize).sum() <= MAX_PIPELINED_FILE_BYTES) {
-delivery = delivery.toBuilder().addAllFilesInFlight(files).build();
-}
-return new Content(
+    if (live && files.stream().mapToLong(StoredFile::getSize).sum() <= MAX_PIPELINED_FILE_BYTES) {
+      delivery = delivery.toBuilder().addAllFilesInFlight(files).build();
+    }
+    return new Content(
         files, delivery.getSerializedSize(), live ? Optional.of(delivery) : Optional.empty());
   }
 

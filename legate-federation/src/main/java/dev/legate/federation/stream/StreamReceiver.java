@@ -56,14 +56,14 @@ public final class StreamReceiver {
   private final LocalSite site;
   private final ProjectWatcher watcher;
   private final BacklogGate backlogGate;
-private final FileReceiver files;
+  private final FileReceiver files;
   private final WaitingDeliveries waiting = new WaitingDeliveries();
 
   public StreamReceiver(LocalSite site, ProjectWatcher watcher, BacklogGate backlogGate) {
     this.site = site;
     this.watcher = watcher;
     this.backlogGate = backlogGate;
-this.files = new FileReceiver(site);
+    this.files = new FileReceiver(site);
   }
 
   public void registerMethods(SiteTransport transport) {
@@ -82,8 +82,8 @@ this.files = new FileReceiver(site);
     }
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
-delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
-List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
+      delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
+      List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
       return records.isEmpty()
           ? readResult(projectId).build()
           : applyRecords(sender, projectId, records, delivery.getBacklog());

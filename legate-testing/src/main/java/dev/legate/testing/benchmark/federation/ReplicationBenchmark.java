@@ -75,15 +75,23 @@ public final class ReplicationBenchmark extends FederationBenchmark {
     phase.addProbe(
         "lag",
         probeRate,
-        lag -> trackBranch(createBranch.apply(cluster.replica())).measureLag(cluster, probeBytes, lag));
+        lag ->
+            trackBranch(createBranch.apply(cluster.replica()))
+                .measureLag(cluster, probeBytes, lag));
     phase.addOperation(
         "local push",
         probeRate,
-        () -> trackBranch(createBranch.apply(cluster.replica())).tryPush(cluster.replica(), probeBytes).requireAcknowledged());
+        () ->
+            trackBranch(createBranch.apply(cluster.replica()))
+                .tryPush(cluster.replica(), probeBytes)
+                .requireAcknowledged());
     phase.addOperation(
         "forwarded push",
         probeRate,
-        () -> trackBranch(createBranch.apply(cluster.primary())).tryPush(cluster.replica(), probeBytes).requireAcknowledged());
+        () ->
+            trackBranch(createBranch.apply(cluster.primary()))
+                .tryPush(cluster.replica(), probeBytes)
+                .requireAcknowledged());
     for (TestSite site : cluster.sites()) {
       phase.addProbe(
           "merge from " + site.name(),

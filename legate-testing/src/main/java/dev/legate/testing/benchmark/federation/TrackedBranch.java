@@ -138,7 +138,8 @@ public final class TrackedBranch {
   /**
    * Pushes at the replica, and measures the time from the answer until the primary has the push.
    */
-  void measureLag(ClusterClient cluster, int byteCount, Latencies lag) { tryPush(cluster.replica(), byteCount).requireAcknowledged();
+  void measureLag(ClusterClient cluster, int byteCount, Latencies lag) {
+    tryPush(cluster.replica(), byteCount).requireAcknowledged();
     lag.measure(() -> awaitVisible(cluster.primary()));
   }
 
