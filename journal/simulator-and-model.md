@@ -48,6 +48,11 @@ After [order per ref](order-per-ref.md) was added, the 100,000 seeds ran again: 
 violation. So did the search, with 349,887 states for two sites and four operations, and 215,455 for
 three sites and three. The search with five operations was not repeated.
 
+Half of the requests now supersede their unanswered attempts, whose handlers run some steps after their
+arrival, and a restored replica receives its numbers before it recovers. 20,000 seeds gave 1,206,983 writes
+and no violation; the search gave none in 460,484 and 347,614 states. Without the state machine's check for a
+superseded attempt, the 300 seeds of CI report a P6 violation.
+
 The outbox bugs that it found are in [one-log-per-project.md](one-log-per-project.md).
 
 ## Planted bugs

@@ -161,7 +161,7 @@ public final class CommandRouter {
         || (site.topology().isPrimary() && !owner.equals(command.getForwarding().getSite()));
   }
 
-  /** Returns empty if the lease moved on before the command arrived. */
+  /** Returns empty if the lease moved on, or the owner pruned objects that a retry will send. */
   private Optional<CommandResult> tryForward(Command command, Refusal notOwner) {
     Timer.Sample sample = Timer.start();
     try {
@@ -169,7 +169,7 @@ public final class CommandRouter {
       sample.stop(forwardTimer);
       return Optional.of(result);
     } catch (RefusedException e) {
-      if (e.getCode() == Code.NOT_OWNER) {
+      if (e.getCode() == Code.NOT_OWNER || e.getCode() == Code.PRUNE_EPOCH_CHANGED) {
         return Optional.empty();
       }
       if (e.getCode() == Code.SITE_DISCONNECTED && e.getRefusal().getSubject().isEmpty()) {
