@@ -27,7 +27,7 @@ backlog is empty or the backup is complete, destroys the site, and resumes them 
 | P4, 126 times in 3 restores | A restored site answered reads from its backup while it recovered. A branch that had been reported as final was absent. | It refuses reads until it has recovered. |
 | P6, 9 times in 49 faults | After `outcome unknown`, the repeat of a merge or a project creation was refused as `site_disconnected`, although the first attempt took effect. This was a documented limit. | The repeat stays unknown until the owner answers. |
 | Webhooks, once in 3,365 deliveries | A hook delivered version 9 of a branch before versions 6 to 8. Those had overtaken the backlog with the lease, and their events waited for the stream. | Events fire when a record is applied early. |
-| Webhooks, with `cluster.payloadRetention=30s` | A restored site whose backup was older than that received projects as snapshots, and its hooks skipped the changes in them. | None: the records are gone. It is a documented limit. |
+| Webhooks, with `cluster.payloadRetention=30s` | A restored site whose backup was older than that received projects as snapshots, and its hooks skipped the changes in them. | At first a documented limit. The events are now [rebuilt](webhooks-and-audit.md#events-that-arrive-in-a-snapshot). |
 | New reviews refused, after 14 of 14 restores of a replica | The restore voids the replica's number blocks, and its recovery ended before new ones arrived. | A push now requests a block. Refusals remained if the link dropped within seconds of the recovery: 8 of 34 restores in the checker, whose link is down about half of the time. The primary now [grants blocks during the recovery](site-transport.md#restores). |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 

@@ -61,3 +61,7 @@ event.
 Reading this path found three more faults. A recovering site sent events while it still refused fetches. The marker of a record
 that overtook a backlog could match another record after a restore reused its sequence number. And a snapshot left the site's own
 requests to merge when ready out of their index, so they never ran.
+
+`history.CheckHistory --minutes 5 --clients 16 --faults RESTORE_SITE --set cluster.payloadRetention=2s --seed 4102` on `98a176f` had
+4 restores, 14 snapshots, 768 deliveries and no violation. A first run with a retention of 30 s proved nothing: its 6 restores
+caused no snapshot.

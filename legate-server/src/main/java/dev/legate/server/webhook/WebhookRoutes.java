@@ -11,6 +11,7 @@ import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.webhook.WebhookService.Target;
@@ -94,6 +95,7 @@ final class WebhookRoutes {
   }
 
   private void updateHook(RequestContext request) {
+    Parameters.rejectFields(request, "add_events", "remove_events");
     Webhook hook =
         webhooks.updateHook(
             getTarget(request),
@@ -114,6 +116,7 @@ final class WebhookRoutes {
   }
 
   private void listDeliveries(RequestContext request) {
+    Parameters.rejectParameters(request, "cursor", "status");
     request.respondPage(
         webhooks.listDeliveries(request.access(), getHookId(request)),
         delivery -> renderDelivery(request, delivery));

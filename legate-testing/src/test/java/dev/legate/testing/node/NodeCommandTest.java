@@ -70,6 +70,7 @@ class NodeCommandTest {
       assertThat(spare.runCli(admin, "node", "list").requireSuccess().stdout())
           .containsPattern("frankfurt-4 .* ready")
           .doesNotContain("frankfurt-1");
+      spare.runCli(admin, "node", "remove", site.node(0).name()).requireSuccess();
       assertThat(spare.runCli(admin, "node", "remove", spare.name()).stderr())
           .contains("survive no failure");
     }
