@@ -10,6 +10,7 @@ import dev.legate.cli.local.LocalCluster.Lifetime;
 import dev.legate.cli.local.demo.DemoInstaller;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,8 +76,10 @@ public final class AotCache {
   }
 
   private void createCache() throws IOException {
-    // A JVM cannot record while it is given a cache.
-    Files.deleteIfExists(file);
+    // Outdated caches are large, and a JVM cannot record while it is given one.
+    try (DirectoryStream<Path> caches = Files.newDirectoryStream(file.getParent(), "node-*.aot")) {
+      caches.forEach(LocalFiles::deleteRecursively);
+    }
     Path clusterDirectory = Files.createTempDirectory("legate-training-");
     try {
       assembleCache(recordTrainingRun(clusterDirectory));

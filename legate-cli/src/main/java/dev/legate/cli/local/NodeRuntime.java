@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import dev.legate.cli.LegateCommand;
 import java.io.File;
@@ -48,7 +49,21 @@ record NodeRuntime(List<Path> classPath) {
     return classPath.stream()
         .filter(entry -> String.valueOf(entry.getFileName()).matches("legate-cli-.*\\.jar"))
         .findFirst()
-        .map(jar -> jar.resolveSibling("node.aot"));
+        .map(jar -> jar.resolveSibling("node-" + computeFingerprint() + ".aot"));
+  }
+
+  /**
+   * JDK 25.0.3 can accept a cache after a jar has changed, and then runs the old classes. So the
+   * cache's name depends on every jar. {@code node-options.sh} computes the same value.
+   */
+  private String computeFingerprint() {
+    String listing =
+        classPath.stream()
+            .map(Path::toFile)
+            .map(jar -> jar.getName() + " " + jar.length() + " " + jar.lastModified() / 1000 + "\n")
+            .sorted()
+            .collect(joining());
+    return Hashing.sha256().hashString(listing, UTF_8).toString().substring(0, 16);
   }
 
   /** Copies the class path and its AOT cache, which stays valid if file names and times do. */
