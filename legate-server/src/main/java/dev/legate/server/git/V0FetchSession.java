@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.io.ByteArrayInputStream;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -37,9 +38,12 @@ final class V0FetchSession {
   private final PacketLineOut packets;
   private Set<String> capabilities = Set.of();
 
-  V0FetchSession(boolean stateless, InputStream input, OutputStream output) {
+  V0FetchSession(boolean stateless, InputStream input, OutputStream output) throws IOException {
     this.stateless = stateless;
-    this.input = new PacketLineIn(input, FetchCommand.MAX_BYTES);
+    // An HTTP proxy may stop sending the request once the response starts. The four extra bytes
+// are the header of the packet that exceeds the limit.
+InputStream request = stateless ? new ByteArrayInputStream(input.readNBytes((int) FetchCommand.MAX_BYTES + 4)) : input;
+this.input = new PacketLineIn(request, FetchCommand.MAX_BYTES);
     this.output = output;
     packets = PacketLines.newWriter(output);
   }
