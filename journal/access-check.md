@@ -63,3 +63,14 @@ it again, and the proxied origin is a request attribute, which no header can set
 a log that the route has authorized.
 
 The test passed again on commit 4392862.
+
+## Node certificates and metrics
+
+Removed nodes were refused by a list of their names, which format version 1 did not keep. Nodes now accept only the
+names in the topology. That alone locks out a node whose copy is old: it refuses the log entries of a leader that joined in
+its absence, and so never learns of it (`MembershipTest`). Until its copy is current, a node therefore also accepts the
+members that the nodes it polls report. Two options were not built: accepting everyone while the copy is old reopens
+the hole at each restart, and refusing certificates issued before the upgrade relies on clocks.
+
+`/metrics` answered 503 without a majority, because authentication needs a current catalog. It now uses the node's last
+copy, so a token that was revoked since still reads that node's metrics. A node with an empty disk still cannot answer.

@@ -87,8 +87,8 @@ changes after commit 7ca1426 against Ratis 3.3.1, Jetty 12.1.15, RocksDB and Git
 | Nodes connect to each other directly. | gRPC asks the JVM's `ProxySelector`. | With a proxy set, a call failed in `HttpProxyHandler`. | No proxy detection. `RpcTest` |
 | A client that disconnects is no error. | Jetty reports an aborted response as asynchronous, and Javalin then fails to complete it. gRPC warns about the unsent data. | One or two stack traces for each abandoned download. | `DisconnectFilter`. `NodeLifecycleTest` |
 
-The number of proxied downloads still has no limit of its own. By calculation, about 1,900 stalled
-ones at one node would fill 1 GiB. The effect of the smaller window on throughput was not measured.
+By calculation, about 1,900 stalled downloads at one node would fill 1 GiB, so `DownloadLimiter` later
+limited them to 512 for each GiB. The effect of the smaller window on throughput was not measured.
 
 ### Fetches against `git upload-pack`
 

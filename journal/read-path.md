@@ -89,3 +89,12 @@ Legate. The peer's CPU time no longer includes the idle node. Medians and ranges
   scenarios; the committed seed did not.
 - Reading a `fetch` command without a read index was rejected unbuilt: `include-tag` could miss a tag that the
   client had just been shown by another node.
+
+## Protocol version 0
+
+JGit keeps commit times in 32 bits, so `--shallow-since` took commits after 2038 for old ones. The planner now parses
+the time itself. `UploadPack` has no hook for that, so version 0 moved to the planner too, and gained `--deepen`. Its speed
+was not measured. JGit's walks still order commits by the 32-bit time, which they treat like any clock skew.
+
+Two comparisons with `git upload-pack` then lacked a tag. The tag object had arrived: over HTTP with version 0, Git 2.39
+does not create the ref of a tag on a commit that the same fetch has deepened.

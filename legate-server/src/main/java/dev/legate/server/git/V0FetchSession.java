@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.io.ByteArrayInputStream;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -9,6 +8,7 @@ import com.google.common.collect.Sets;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;
 import dev.legate.storage.pack.TieredObjectReader;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,9 +41,12 @@ final class V0FetchSession {
   V0FetchSession(boolean stateless, InputStream input, OutputStream output) throws IOException {
     this.stateless = stateless;
     // An HTTP proxy may stop sending the request once the response starts. The four extra bytes
-// are the header of the packet that exceeds the limit.
-InputStream request = stateless ? new ByteArrayInputStream(input.readNBytes((int) FetchCommand.MAX_BYTES + 4)) : input;
-this.input = new PacketLineIn(request, FetchCommand.MAX_BYTES);
+    // are the header of the packet that exceeds the limit.
+    InputStream request =
+        stateless
+            ? new ByteArrayInputStream(input.readNBytes((int) FetchCommand.MAX_BYTES + 4))
+            : input;
+    this.input = new PacketLineIn(request, FetchCommand.MAX_BYTES);
     this.output = output;
     packets = PacketLines.newWriter(output);
   }
