@@ -60,5 +60,23 @@ of one run with `--time-limit 500ms`, so the slow rows have three samples. The l
 - **Import.** Git compares each refspec with every local and remote ref, while the server needs 45 ms for 500 refs. A wildcard refspec
   does not avoid that, because the HTTP helper expands it: 5,000 branches took 35 s instead of 74. Pushing from a repository without refs
   is simpler: 2,000 branches took 6.9, 6.0 and 5.9 s instead of 16.3 and 14.4, on the busy 32-core machine. The third old run failed on a
-  work directory that an aborted run had left. The remote refs keep the cost quadratic.
+  work directory that an aborted run had left. The remote refs kept the cost quadratic; see below.
 - **Blame and the history of a path** compare trees along the whole history. They would need changed-path filters, and are unchanged.
+
+## Importing many refs
+
+Each `git push` of 500 refs downloads the project's refs and compares every refspec with them. Larger batches do not
+change that product. The importer now sends the push requests itself, with packs from `git pack-objects`. One `git rev-list`
+gives the boundary of every batch, so no batch names the refs of earlier ones.
+
+Seconds for `legate project import` of a local repository with one commit for each branch. Old and new commands
+alternated against one three-node site, on a saturated 32-core machine.
+
+| Branches | Before | After |
+|---|---|---|
+| 2,000 | 7.1, 7.2, 5.3 | 6.2, 4.6, 3.4 |
+| 20,000 | 298, 331, 265 | 12.4, 13.0, 10.5 |
+| 200,000 | Not run | 166 |
+
+Ten times the branches took 14 times as long at the end, under a varying load. The likely cause is that `git pack-objects` still
+walks the history between a batch's boundary commits; it was not profiled.
