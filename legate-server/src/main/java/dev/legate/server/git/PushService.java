@@ -5,6 +5,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
@@ -94,6 +95,7 @@ public final class PushService {
     }
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);
+    boolean canRefuseCopies = !origin.mayBeRepeat();
     try (var _ = admission.admit(access.principal().login())) {
       runOptimistically(
           access.projectId(),
@@ -102,13 +104,15 @@ public final class PushService {
           project -> checkAndSubmit(push, project, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
+      // Refusing the copies takes a commit, which would add to an overload or wait a second time.
+      canRefuseCopies &= e.getCode() != Code.OVERLOADED && e.getCode() != Code.UNAVAILABLE;
       if (!request.listTips().isEmpty()) {
         discardRest(input);
       }
     }
     if (origin.clientRepeats()
         && report.hasRefusal()
-        && (origin.mayBeRepeat() || !attempts.tryRefuseCopies(push))) {
+        && !(canRefuseCopies && attempts.tryRefuseCopies(push))) {
       report.markRefusalsUnknown();
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
