@@ -144,7 +144,15 @@ final class ProjectStream implements AutoCloseable {
         if (!content.isAwaitedByReceiver()) {
           filesSent = CompletableFuture.allOf(filesSent, transfer);
         }
-        deliveries.add(startDelivery(route, batch, content, filesSent, acknowledged));
+        CompletableFuture<Void> delivery =
+            startDelivery(route, batch, content, filesSent, acknowledged);
+        // A receiver that awaits the files would report their failure only after a timeout.
+        var _ =
+            transfer.exceptionally(failure -> {
+              delivery.completeExceptionally(failure);
+              return null;
+            });
+        deliveries.add(delivery);
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
           linger();
