@@ -141,7 +141,10 @@ final class ProjectStream implements AutoCloseable {
         CompletableFuture<Void> transfer =
             FileTransfer.sendAll(
                 site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
-        if (!content.isAwaitedByReceiver()) {
+        if (content.isAwaitedByReceiver()) {
+          deliveries.add(transfer);
+          var _ = transfer.whenComplete((_, _) -> wake());
+        } else {
           filesSent = CompletableFuture.allOf(filesSent, transfer);
         }
         CompletableFuture<Void> delivery =
