@@ -26,7 +26,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Class loading pins a virtual thread, and two pinned carriers would stall a small machine.
+    // Virtual threads are not preempted, and CarrierWatchdog acts only while no carrier uses CPU
+    // time. With two carriers, two long computations would stall every other request.
     System.getProperties()
         .putIfAbsent(
             "jdk.virtualThreadScheduler.parallelism",
