@@ -38,30 +38,43 @@ public final class SmartHttpClient {
   private static final String RECEIVE_PACK = "git-receive-pack";
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient SHARED_HTTP_CLIENT = createHttpClient();
 
   private final URI repositoryUrl;
   private final String authorization;
   private final Duration timeout;
+  private final HttpClient httpClient;
 
   /** Creates a client for {@code repositoryUrl}, such as {@code http://host/owner/name.git}. */
   public SmartHttpClient(URI repositoryUrl, String login, String token) {
     this(
         repositoryUrl,
         "Basic " + Base64.getEncoder().encodeToString((login + ":" + token).getBytes(UTF_8)),
-        DEFAULT_TIMEOUT);
+        DEFAULT_TIMEOUT,
+        SHARED_HTTP_CLIENT);
   }
 
-  private SmartHttpClient(URI repositoryUrl, String authorization, Duration timeout) {
+  private SmartHttpClient(
+      URI repositoryUrl, String authorization, Duration timeout, HttpClient httpClient) {
     this.repositoryUrl = repositoryUrl;
     this.authorization = authorization;
     this.timeout = timeout;
+    this.httpClient = httpClient;
+  }
+
+  /** Returns an HTTP client with its own connection pool and selector thread. */
+  public static HttpClient createHttpClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  }
+
+  /** Returns a client that sends its requests through {@code httpClient}. */
+  public SmartHttpClient withHttpClient(HttpClient httpClient) {
+    return new SmartHttpClient(repositoryUrl, authorization, timeout, httpClient);
   }
 
   /** Returns a client whose requests throw {@link HttpTimeoutException} after {@code timeout}. */
   public SmartHttpClient withTimeout(Duration timeout) {
-    return new SmartHttpClient(repositoryUrl, authorization, timeout);
+    return new SmartHttpClient(repositoryUrl, authorization, timeout, httpClient);
   }
 
   /** Returns the refs that start with any of {@code prefixes}, or all refs if there is none. */
@@ -179,7 +192,7 @@ public final class SmartHttpClient {
   private PacketReader send(HttpRequest.Builder request) throws IOException {
     // HttpRequest's own timeout ends at the response headers, so it would miss a stalled body.
     Future<HttpResponse<byte[]>> future =
-        HTTP.sendAsync(request.build(), BodyHandlers.ofByteArray());
+        httpClient.sendAsync(request.build(), BodyHandlers.ofByteArray());
     try {
       HttpResponse<byte[]> response = future.get(timeout.toMillis(), MILLISECONDS);
       if (response.statusCode() != 200) {
