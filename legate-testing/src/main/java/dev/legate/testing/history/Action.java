@@ -38,6 +38,9 @@ sealed interface Action {
    */
   record Merge(int number, String ownerSite, String commitId) implements Action {}
 
+  /** A request to merge when ready, or its cancellation. Repeats share an idempotency key. */
+  record SetAutoMerge(int number, boolean enabled) implements Action {}
+
   /** A request to lease {@code scope} to {@code site}, which may own it unless it is unused. */
   record MoveLease(String scope, String site, boolean unusedScope) implements Action {}
 

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -30,7 +31,11 @@ final class BranchClient {
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(30);
 
   private static final int SMALL_FILE_BYTES = 1024;
-  private static final int LARGE_FILE_BYTES = 640 * 1024;
+
+  /** Too large for a Raft entry. The last also exceeds Git's buffer, so its request is chunked. */
+  private static final List<Integer> LARGE_FILE_SIZES =
+      List.of(640 * 1024, 1000 * 1024, 1100 * 1024);
+
   private static final Pattern MISSING_OBJECT = Pattern.compile("(?i)not valid|missing|corrupt");
 
   private final ClientContext context;
@@ -53,13 +58,22 @@ final class BranchClient {
     return "refs/heads/%s/g%d-%s".formatted(scope, generation, suffix);
   }
 
+  byte[] drawFileContent() {
+    return context.drawBytes(
+        context.drawPercent(1) ? context.drawElement(LARGE_FILE_SIZES) : SMALL_FILE_BYTES);
+  }
+
   void pushOneRef() {
-    pushAndReadBack(List.of(drawRef()));
+    pushAndReadBack(List.of(drawRef()), this::drawFileContent);
+  }
+
+  void pushSmallCommit() {
+    pushAndReadBack(List.of(drawRef()), () -> context.drawBytes(SMALL_FILE_BYTES));
   }
 
   void pushAtomically() {
     String ref = drawRef();
-    pushAndReadBack(List.of(ref, ref + "-pair"));
+    pushAndReadBack(List.of(ref, ref + "-pair"), this::drawFileContent);
   }
 
   void fetchRef() {
@@ -125,7 +139,7 @@ final class BranchClient {
     return report;
   }
 
-  private void pushAndReadBack(List<String> refs) {
+  private void pushAndReadBack(List<String> refs, Supplier<byte[]> drawContent) {
     TestProject project = context.drawProject();
     boolean discardsCommits = context.drawPercent(15);
     boolean isDeletion = discardsCommits && refs.size() == 1 && context.drawPercent(40);
@@ -139,7 +153,10 @@ final class BranchClient {
       ObjectId oldId = ObjectId.fromString(read.action().id());
       boolean exists = !oldId.equals(ObjectId.zeroId());
       ObjectId parentId = exists && !discardsCommits ? oldId : workspace.root().id();
-      ObjectId newId = exists && isDeletion ? ObjectId.zeroId() : createCommit(pack, parentId);
+      ObjectId newId =
+          exists && isDeletion
+              ? ObjectId.zeroId()
+              : createCommit(pack, parentId, drawContent.get());
       commands.add(new RefCommand(ref, oldId, newId));
     }
     sendPush(project, commands, pack, discardsCommits);
@@ -161,9 +178,7 @@ final class BranchClient {
     readRef(project, commands.getFirst().ref());
   }
 
-  private ObjectId createCommit(PackBuilder pack, ObjectId parentId) {
-    byte[] content =
-        context.drawBytes(context.drawPercent(1) ? LARGE_FILE_BYTES : SMALL_FILE_BYTES);
+  private ObjectId createCommit(PackBuilder pack, ObjectId parentId, byte[] content) {
     return new SyntheticCommit(parentId, workspace.root().files())
         .createChild(pack, "data", content, "Replace the data")
         .id();

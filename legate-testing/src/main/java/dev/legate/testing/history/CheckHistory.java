@@ -37,6 +37,9 @@ public final class CheckHistory implements Callable<Integer> {
   @Option(names = "--clients", description = "Concurrent clients, divided among the sites.")
   private int clientCount = 48;
 
+  @Option(names = "--push-clients", description = "Further clients that only push small commits.")
+  private int pushClientCount;
+
   @Option(names = "--think-millis", description = "Mean pause between the steps of a client.")
   private int thinkMillis = 500;
 
@@ -90,6 +93,7 @@ public final class CheckHistory implements Callable<Integer> {
             Duration.ofMinutes(minutes),
             projectCount,
             clientCount,
+            pushClientCount,
             Duration.ofMillis(thinkMillis),
             faultKinds,
             seed,

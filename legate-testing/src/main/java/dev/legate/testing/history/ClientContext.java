@@ -8,6 +8,7 @@ import dev.legate.testing.cluster.TestSite;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +18,12 @@ record ClientContext(
   private static final int LOAD_BALANCER_PERCENT = 50;
   private static final int MAX_ATTEMPTS = 3;
   private static final Duration MEAN_REPEAT_DELAY = Duration.ofMillis(300);
+
+  /** Returns a context at {@code otherSite} with its own random generator. */
+  ClientContext forkAt(TestSite otherSite) {
+    return new ClientContext(
+        workspace, recorder, otherSite, new SplittableRandom(random.nextLong()));
+  }
 
   /** Connects to the load balancer or directly to any node, whether or not it is ready. */
   ClientSession openSession(TestProject project) {

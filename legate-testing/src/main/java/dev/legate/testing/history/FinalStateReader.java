@@ -73,7 +73,7 @@ final class FinalStateReader {
     }
     Map<String, String> refs = fetchRefs(node, project);
     List<ProjectState.Review> reviews =
-        workspace.projects().contains(project)
+        workspace.isInitialProject(project)
             ? readReviews(api, project, refs, cloneAndListMergedCommits(node, project))
             : List.of();
     return new ProjectState(
@@ -111,7 +111,7 @@ final class FinalStateReader {
     try {
       client.listRefs().forEach((ref, id) -> refs.put(ref, id.name()));
       // Stock Git checks the initial projects, but would take too long for all the others.
-      if (!refs.isEmpty() && !workspace.projects().contains(project)) {
+      if (!refs.isEmpty() && !workspace.isInitialProject(project)) {
         client.fetch(client.listRefs().values(), List.of()).verify();
       }
     } catch (IOException e) {

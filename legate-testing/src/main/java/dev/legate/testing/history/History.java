@@ -48,10 +48,4 @@ record History(
         .findFirst()
         .orElseGet(() -> new ProjectState("", project, 0, Map.of(), Map.of(), List.of()));
   }
-
-  List<Fault> listRestores(String site) {
-    return faults.stream()
-        .filter(fault -> fault.kind() == Fault.Kind.RESTORE_SITE && fault.target().equals(site))
-        .toList();
-  }
 }

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
@@ -41,6 +42,7 @@ final class HistoryRun {
       Duration duration,
       int projectCount,
       int clientCount,
+      int pushClientCount,
       Duration thinkTime,
       Set<Fault.Kind> faultKinds,
       long seed,
@@ -121,15 +123,27 @@ final class HistoryRun {
   }
 
   private void startClients(RepeatingTasks tasks) {
-    List<TestSite> sites = workspace.cluster().sites();
     ReviewPool reviews = new ReviewPool();
     for (int index = 0; index < settings.clientCount(); index++) {
-      ClientContext context =
-          new ClientContext(workspace, recorder, sites.get(index % sites.size()), random.split());
+      ClientContext context = createContext(index);
       Path directory = cloneDirectory.resolve("client-" + index);
       Workload workload = new Workload(context, reviews, directory, settings.thinkTime());
       tasks.startTask(() -> workload.runStep(isHealed));
     }
+    for (int index = 0; index < settings.pushClientCount(); index++) {
+      ClientContext context = createContext(index);
+      BranchClient branches = new BranchClient(context);
+      tasks.startTask(() -> {
+        branches.pushSmallCommit();
+        context.sleepAround(settings.thinkTime());
+      });
+    }
+  }
+
+  private ClientContext createContext(int clientIndex) {
+    List<TestSite> sites = workspace.cluster().sites();
+    return new ClientContext(
+        workspace, recorder, sites.get(clientIndex % sites.size()), random.split());
   }
 
   private void startInjectors(RepeatingTasks tasks, TestCluster cluster) {
@@ -190,7 +204,9 @@ final class HistoryRun {
     try {
       workspace.membership().listAllMembers().forEach(cluster::awaitReady);
       cluster.awaitConvergence();
-    } catch (AssertionError e) {
+      awaitAutoMerges();
+      cluster.awaitConvergence();
+    } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));
     }
     try {
@@ -204,6 +220,17 @@ final class HistoryRun {
       violations.addAll(HistoryChecker.findViolations(history));
     }
     return new Report(history, violations);
+  }
+
+  private void awaitAutoMerges() {
+    RestClient api = workspace.cluster().primary().api(workspace.author());
+    String path = workspace.autoMergeProject().apiPath("/pulls?state=open");
+    if (!Polling.waitUntil(
+        ClusterClient.TIMEOUT,
+        () ->
+            api.getAllPages(path).valueStream().noneMatch(pull -> pull.hasNonNull("auto_merge")))) {
+      recorder.addViolation(Violation.of(Promise.RECOVERY, "A ready review was not merged"));
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
+import dev.legate.testing.history.Action.SetAutoMerge;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,6 +93,13 @@ final class ReviewCheck extends Check {
     for (Operation<Merge> merge : history.selectAll(Merge.class)) {
       merges.addAttempt(merge.qualify(merge.action().number()), merge);
     }
+    Set<ProjectKey<Integer>> canceledNumbers = checkCancellations();
+    for (Operation<SetAutoMerge> request : history.selectAll(SetAutoMerge.class)) {
+      ProjectKey<Integer> number = request.qualify(request.action().number());
+      if (request.action().enabled() && !canceledNumbers.contains(number)) {
+        merges.addAttempt(number, request);
+      }
+    }
     finalReviews.forEach((number, review) -> {
       if (review.merged()) {
         merges.addEffect(number, number);
@@ -106,6 +114,27 @@ final class ReviewCheck extends Check {
       }
     });
     merges.checkEntries();
+  }
+
+  /**
+   * Returns the reviews in which a cancellation took effect. Clients cancel only acknowledged
+   * requests to merge approved reviews, so nothing else leaves such a review unmerged.
+   */
+  private Set<ProjectKey<Integer>> checkCancellations() {
+    Ledger cancellations = new Ledger(this, "cancellation");
+    Set<ProjectKey<Integer>> canceledNumbers = new HashSet<>();
+    for (Operation<SetAutoMerge> request : history.selectAll(SetAutoMerge.class)) {
+      if (!request.action().enabled()) {
+        ProjectKey<Integer> number = request.qualify(request.action().number());
+        cancellations.addAttempt(number, request);
+        ProjectState.Review review = finalReviews.get(number);
+        if (review != null && !review.merged() && canceledNumbers.add(number)) {
+          cancellations.addEffect(number, number);
+        }
+      }
+    }
+    cancellations.checkEntries();
+    return canceledNumbers;
   }
 
   private void checkProtectedBranch(ProjectState state) {

@@ -9,6 +9,7 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.OpenReview;
@@ -19,7 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.eclipse.jgit.lib.ObjectId;
@@ -43,7 +44,14 @@ final class ReviewClient {
   }
 
   void openReview() {
-    ClientSession session = context.openSession(context.drawProject());
+    openReview(context.drawProject())
+        .filter(review -> context.drawPercent(50) && approveReview(review))
+        .ifPresent(pool::addApproved);
+  }
+
+  /** Returns the review if its push was acknowledged. */
+  Optional<ReviewPool.Entry> openReview(TestProject project) {
+    ClientSession session = context.openSession(project);
     String title = context.drawUniqueName();
     String ref =
         context.drawPercent(25) ? "refs/heads/" + session.site() + "/" + title : UPLOAD_REF;
@@ -55,16 +63,14 @@ final class ReviewClient {
             new OpenReview(title, 0),
             () -> new OpenReview(title, sendPush(session, command, pack, options)));
     if (!open.wasAcknowledged()) {
-      return;
+      return Optional.empty();
     }
     ReviewPool.Entry review =
         new ReviewPool.Entry(
             session.project(), open.action().number(), session.site(), title, ref, command.newId());
     pool.addOpened(review);
     readReview(review);
-    if (context.drawPercent(50)) {
-      approveReview(review);
-    }
+    return Optional.of(review);
   }
 
   void addComment() {
@@ -111,12 +117,7 @@ final class ReviewClient {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (context.drawPercent(35)) {
         // The push goes to the review's owner, because one from another site could move its lease.
-        ClientContext racer =
-            new ClientContext(
-                workspace,
-                context.recorder(),
-                workspace.cluster().site(review.ownerSite()),
-                new SplittableRandom(context.random().nextLong()));
+        ClientContext racer = context.forkAt(workspace.cluster().site(review.ownerSite()));
         executor.execute(() -> new ReviewClient(racer, pool).pushRevision(review));
         context.sleepAround(MEAN_RACE_DELAY);
       }
@@ -125,14 +126,13 @@ final class ReviewClient {
     readReview(review);
   }
 
-  private void approveReview(ReviewPool.Entry review) {
+  /** Returns whether the vote was acknowledged. */
+  boolean approveReview(ReviewPool.Entry review) {
     String body = context.drawUniqueName();
     String path = "/pulls/" + review.number() + "/reviews";
     Map<String, String> vote =
         Map.of("event", "APPROVE", "body", body, "commit_id", review.headId().name());
-    if (context.sendWithRepeats(() -> postComment(review, path, body, vote))) {
-      pool.addApproved(review);
-    }
+    return context.sendWithRepeats(() -> postComment(review, path, body, vote));
   }
 
   private void pushRevision(ReviewPool.Entry review) {

@@ -14,10 +14,13 @@ import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Clones a contended branch, commits and pushes, with the installed Git, OpenSSH and Git LFS. */
 final class StockGitClient {
   private static final int LFS_FILE_BYTES = 20_000;
+  private static final Pattern INCOMPLETE_PACK =
+      Pattern.compile("did not send all necessary objects|unresolved delta|bad object");
 
   private final ClientContext context;
   private final BranchClient branches;
@@ -43,9 +46,12 @@ final class StockGitClient {
         fetchLfsObjects(git, openSession(project), clone.action());
         commitLfsFile(git);
       }
-      String newId = git.commitFile("README", context.drawUniqueName(), "Replace the README");
+      String newId = git.commitFile("data", branches.drawFileContent(), "Replace the data");
       pushChange(git, openSession(project), new RefChange(ref, clone.action().id(), newId));
       branches.readRef(project, ref);
+      if (context.drawPercent(50)) {
+        fetchBranch(git, openSession(project), context.drawPercent(50) ? ref : branches.drawRef());
+      }
     }
     LocalFiles.deleteRecursively(directory);
   }
@@ -55,8 +61,10 @@ final class StockGitClient {
     return session.execute(
         new ReadRef(ref, ""),
         () -> {
-          requireAcknowledged(
+          requireCompletePack(
               git.tryRun(
+                  "-c",
+                  drawProtocolSetting(),
                   "clone",
                   "--template=",
                   "--single-branch",
@@ -66,6 +74,31 @@ final class StockGitClient {
                   "."));
           return new ReadRef(ref, git.resolveRevision("HEAD"));
         });
+  }
+
+  /** Fetches into a clone, so that the server negotiates and may send a thin pack. */
+  private void fetchBranch(StockGit git, ClientSession session, String ref) {
+    session.execute(
+        new ReadRef(ref, ""),
+        () -> {
+          requireCompletePack(
+              git.tryRun("-c", drawProtocolSetting(), "fetch", getUrl(session), ref));
+          return new ReadRef(ref, git.resolveRevision("FETCH_HEAD"));
+        });
+  }
+
+  private String drawProtocolSetting() {
+    return "protocol.version=" + (context.drawPercent(30) ? 0 : 2);
+  }
+
+  private void requireCompletePack(ProcessResult result) throws NotAcknowledgedException {
+    if (INCOMPLETE_PACK.matcher(result.output()).find()) {
+      context
+          .recorder()
+          .addViolation(
+              Violation.of(Promise.P7, "Git received an incomplete pack", result.output()));
+    }
+    requireAcknowledged(result);
   }
 
   private void fetchLfsObjects(StockGit git, ClientSession session, ReadRef branch) {

@@ -40,9 +40,7 @@ final class WebhookCheck extends Check {
                 Promise.WEBHOOKS, "Events differ from a ref's history", hook, expected, delivered);
           }
         });
-    if (history.listRestores(hook.key()).isEmpty()) {
-      checkUnique(deliveries, Delivery::change, "An event had two delivery IDs");
-    }
+    checkUnique(deliveries, Delivery::change, "An event had two delivery IDs");
   }
 
   private void checkUnique(

@@ -26,6 +26,7 @@ final class Workload {
     addStep(12, reviews::openReview);
     addStep(14, reviews::addComment);
     addStep(5, reviews::mergeReview);
+    addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);
     addStep(1, new ProjectClient(context, branches)::createAndPush);
   }
 

@@ -23,6 +23,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 /**
  * The users and projects of a run. Every project's protected branch starts at {@code root}.
  *
+ * @param autoMergeProject has no hooks and no other writers, because an automatic merge is never
+ *     acknowledged, and so may be lost with its site while the clients are paused
  * @param requestLock held for reading during each request, so that the write lock pauses all
  *     clients
  */
@@ -31,6 +33,7 @@ record Workspace(
     TestUser author,
     TestUser reviewer,
     List<TestProject> projects,
+    TestProject autoMergeProject,
     SyntheticCommit root,
     Map<String, OpenSsh> sshClientsBySite,
     Map<String, WebForms> webFormsBySite,
@@ -55,7 +58,7 @@ record Workspace(
     SyntheticCommit root =
         SyntheticCommit.createRoot(pack, "README", "History check\n".getBytes(UTF_8), "Start");
     List<TestProject> projects = new ArrayList<>();
-    for (int index = 0; index < projectCount; index++) {
+    for (int index = 0; index < projectCount + 1; index++) {
       TestProject project = cluster.createProject(author, reviewer);
       cluster
           .primary()
@@ -76,11 +79,16 @@ record Workspace(
         cluster,
         author,
         reviewer,
-        projects,
+        projects.subList(0, projectCount),
+        projects.getLast(),
         root,
         sshClients,
         webForms,
         new Membership(cluster),
         new ReentrantReadWriteLock());
+  }
+
+  boolean isInitialProject(TestProject project) {
+    return projects.contains(project) || autoMergeProject.equals(project);
   }
 }

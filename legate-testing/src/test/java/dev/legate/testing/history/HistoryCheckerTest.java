@@ -17,6 +17,7 @@ import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
+import dev.legate.testing.history.Action.SetAutoMerge;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,6 +279,35 @@ class HistoryCheckerTest {
     mergeDuringCut(REPLICA, REPLICA);
 
     assertViolations();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACKNOWLEDGED, true, P1: An acknowledged cancellation was lost",
+    "REFUSED, false, P6: A refused cancellation took effect",
+    "ACKNOWLEDGED, false, ''",
+    "REFUSED, true, ''",
+    "UNKNOWN, true, ''",
+    "UNKNOWN, false, ''"
+  })
+  void comparesCancellationWithAutomaticMerge(Outcome outcome, boolean merged, String violation) {
+    history.acknowledge(REPLICA, new OpenReview("title", 1));
+    history.acknowledge(REPLICA, new SetAutoMerge(1, /* enabled= */ true));
+    history.add(PRIMARY, new SetAutoMerge(1, /* enabled= */ false), outcome);
+    history.addFinalReview(1, "title", merged);
+    if (merged) {
+      history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+    }
+
+    assertViolations(violation.lines().toArray(String[]::new));
+  }
+
+  @Test
+  void detectsLostRequestToMergeWhenReady() {
+    openReview(REPLICA, 1);
+    history.acknowledge(REPLICA, new SetAutoMerge(1, /* enabled= */ true));
+
+    assertViolations("P1: An acknowledged merge was lost");
   }
 
   @Test

@@ -25,6 +25,7 @@ class PromisesUnderFaultsTest {
               Duration.ZERO,
               /* projectCount= */ 6,
               /* clientCount= */ 12,
+              /* pushClientCount= */ 0,
               Duration.ofMillis(500),
               FAULT_KINDS,
               /* seed= */ 1,
