@@ -141,10 +141,7 @@ final class ProjectStream implements AutoCloseable {
         CompletableFuture<Void> transfer =
             FileTransfer.sendAll(
                 site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
-        if (content.isAwaitedByReceiver()) {
-          deliveries.add(transfer);
-          var _ = transfer.whenComplete((_, _) -> wake());
-        } else {
+        if (!content.isAwaitedByReceiver()) {
           filesSent = CompletableFuture.allOf(filesSent, transfer);
         }
         CompletableFuture<Void> delivery =
