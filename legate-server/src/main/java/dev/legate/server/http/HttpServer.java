@@ -45,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final HttpConfig config;
   private final ProxyReceiver receiver;
+  private final AcceptedChannels acceptedChannels = new AcceptedChannels();
   private final Javalin javalin;
   private final @Nullable SSLContext sslContext;
   private volatile boolean draining;
@@ -95,7 +96,9 @@ public final class HttpServer implements AutoCloseable {
   /** Stops accepting connections and waits up to {@code stopTimeout} for requests in progress. */
   @Override
   public void close() {
-    javalin.stop();
+try (acceptedChannels) {
+javalin.stop();
+}
   }
 
   @SuppressWarnings("unchecked") // Javalin declares generic varargs.
@@ -198,6 +201,7 @@ public final class HttpServer implements AutoCloseable {
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     connector.setIdleTimeout(config.idleTimeout().toMillis());
-    return connector;
+connector.getSelectorManager().addEventListener(acceptedChannels);
+return connector;
   }
 }
