@@ -8,7 +8,6 @@ import com.google.protobuf.Empty;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
@@ -92,13 +91,8 @@ public final class ProjectInitializer {
         projects.stream()
             .flatMap(project -> createCommands(project, topology, sites).stream())
             .toList();
-    for (CommandResult result : site.cluster().submitAll(commands)) {
-      Code code = result.getRefusal().getCode();
-      // Any other refusal is permanent, and must not hold up the remaining projects.
-      if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
-        return;
-      }
-    }
+    // A permanent refusal must not hold up the remaining projects.
+    site.evaluateAll(commands);
     MembershipCursor cursor =
         MembershipCursor.newBuilder()
             .setSites(sites)

@@ -8,6 +8,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.http.DownloadLimiter;
 import dev.legate.storage.cpu.CpuScheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -33,8 +34,7 @@ final class AdmissionControl {
     this.config = config;
     requests = new Semaphore(config.maxRequests());
     clones = new Semaphore(config.maxClones(), /* fair= */ true);
-    // A quarter of the permits stays free for other users.
-    int maxClonesPerUser = config.maxClones() - config.maxClones() / 4;
+    int maxClonesPerUser = DownloadLimiter.computeUserLimit(config.maxClones());
     clonesByUser =
         Caffeine.newBuilder()
             .executor(Runnable::run)

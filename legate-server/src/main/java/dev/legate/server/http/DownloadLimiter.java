@@ -20,10 +20,16 @@ public final class DownloadLimiter {
     void close();
   }
 
+  /**
+   * Returns how many of {@code permitCount} permits one user gets. A quarter stays free for others.
+   */
+  public static int computeUserLimit(int permitCount) {
+    return permitCount - permitCount / 4;
+  }
+
   /** Admits a download of the user {@code login}, or refuses it without waiting. */
   public synchronized Permit acquirePermit(String login) {
-    // A quarter of the permits stays free for other users.
-    int maxCountPerUser = maxCount - maxCount / 4;
+    int maxCountPerUser = computeUserLimit(maxCount);
     if (downloadsByUser.size() >= maxCount || downloadsByUser.count(login) >= maxCountPerUser) {
       throw new RefusedException(
           Code.OVERLOADED,

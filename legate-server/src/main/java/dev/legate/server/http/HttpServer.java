@@ -96,9 +96,9 @@ public final class HttpServer implements AutoCloseable {
   /** Stops accepting connections and waits up to {@code stopTimeout} for requests in progress. */
   @Override
   public void close() {
-try (acceptedChannels) {
-javalin.stop();
-}
+    try (acceptedChannels) {
+      javalin.stop();
+    }
   }
 
   @SuppressWarnings("unchecked") // Javalin declares generic varargs.
@@ -201,7 +201,7 @@ javalin.stop();
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     connector.setIdleTimeout(config.idleTimeout().toMillis());
-connector.getSelectorManager().addEventListener(acceptedChannels);
-return connector;
+    connector.getSelectorManager().addEventListener(acceptedChannels);
+    return connector;
   }
 }

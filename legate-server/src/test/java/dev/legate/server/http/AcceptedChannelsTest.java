@@ -35,13 +35,19 @@ class AcceptedChannelsTest {
       var closures = new CountDownLatch(10);
       int port = startServer(closures);
       List<CompletableFuture<IOException>> failures =
-          Stream.generate(() -> CompletableFuture.supplyAsync(() -> requestUntilFailure(port), Thread.ofPlatform()::start)).limit(4).toList();
+          Stream.generate(() ->
+                  CompletableFuture.supplyAsync(
+                      () -> requestUntilFailure(port), Thread.ofPlatform()::start))
+              .limit(4)
+              .toList();
       assertThat(closures.await(1, MINUTES)).isTrue();
 
       server.stop();
       channels.close();
 
-      assertThat(failures).map(CompletableFuture::join).noneMatch(SocketTimeoutException.class::isInstance);
+      assertThat(failures)
+          .map(CompletableFuture::join)
+          .noneMatch(SocketTimeoutException.class::isInstance);
     }
   }
 
@@ -72,12 +78,15 @@ class AcceptedChannelsTest {
     var connector = new ServerConnector(server, /* acceptors= */ 0, /* selectors= */ 1);
     connector.setHost(InetAddress.getLoopbackAddress().getHostAddress());
     connector.getSelectorManager().addEventListener(channels);
-    connector.getSelectorManager().addEventListener(new SelectorManager.AcceptListener() {
-      @Override
-      public void onClosed(SelectableChannel channel) {
-        closures.countDown();
-      }
-    });
+    connector
+        .getSelectorManager()
+        .addEventListener(
+            new SelectorManager.AcceptListener() {
+              @Override
+              public void onClosed(SelectableChannel channel) {
+                closures.countDown();
+              }
+            });
     server.addConnector(connector);
     server.start();
     return connector.getLocalPort();
