@@ -255,7 +255,13 @@ class NodeLifecycleTest {
     String path = "/" + project.fullName() + ".git/info/refs?service=git-upload-pack";
     return cluster.nodes().stream()
         .filter(node ->
-            node.api(user).send("GET", path, null).headers().firstValue(NODES_HEADER).isPresent())
+            node.api(user)
+                .send("GET", path, null)
+                .headers()
+                .firstValue(NODES_HEADER)
+                // A holder also proxies, until its replica is ready.
+                .filter(holders -> !holders.contains(node.name()))
+                .isPresent())
         .findFirst()
         .orElseThrow();
   }
