@@ -259,7 +259,7 @@ class NodeLifecycleTest {
                 .send("GET", path, null)
                 .headers()
                 .firstValue(NODES_HEADER)
-                // A holder also proxies, until its replica is ready.
+                // A holder also proxies while it catches up.
                 .filter(holders -> !holders.contains(node.name()))
                 .isPresent())
         .findFirst()
