@@ -68,6 +68,11 @@ public final class FileTransfer {
     long nextOffset = 0;
     do {
       Permit permit = window.apply(Math.min(FlowControl.CHUNK_BYTES, file.getSize() - nextOffset));
+      if (completion.isDone()) {
+        // After a failure, this chunk would hold its permit until it timed out at the receiver.
+        permit.close();
+        break;
+      }
       long offset = Math.max(nextOffset, receivedBytes.get());
       int length = (int) Math.min(FlowControl.CHUNK_BYTES, file.getSize() - offset);
       referenceCount.incrementAndGet();

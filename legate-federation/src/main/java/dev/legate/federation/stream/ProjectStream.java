@@ -140,19 +140,19 @@ final class ProjectStream implements AutoCloseable {
         Content content = readContent(batch, live);
         CompletableFuture<Void> transfer =
             FileTransfer.sendAll(
-                site, route, content.files(), byteCount -> acquireChunkPermit(byteCount, live));
-        if (!content.isAwaitedByReceiver()) {
+                site,
+                route,
+                content.files(),
+                byteCount -> requireNoFailure(deliveries, acquireChunkPermit(byteCount, live)));
+        if (content.isAwaitedByReceiver()) {
+          // The receiver would report the transfer's failure only after a timeout.
+          deliveries.add(transfer);
+          var _ = transfer.whenComplete((_, _) -> wake());
+        } else {
           filesSent = CompletableFuture.allOf(filesSent, transfer);
         }
-        CompletableFuture<Void> delivery =
-            startDelivery(route, batch, content, filesSent, acknowledged);
-        // A receiver that awaits the files would report their failure only after a timeout.
-        var _ =
-            transfer.exceptionally(failure -> {
-              delivery.completeExceptionally(failure);
-              return null;
-            });
-        deliveries.add(delivery);
+        Permit permit = requireNoFailure(deliveries, acquireDeliveryPermit(batch, content));
+        deliveries.add(startDelivery(route, batch, content, permit, filesSent, acknowledged));
         sent = batch.computeEnd();
         if (live && batch.isSmall()) {
           linger();
@@ -231,16 +231,34 @@ final class ProjectStream implements AutoCloseable {
     return permit;
   }
 
+  private Permit acquireDeliveryPermit(Batch batch, Content content) {
+    long costBytes =
+        content.deliveryBytes() + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
+    return content.liveDelivery().isPresent()
+        ? Permit.UNLIMITED
+        : flowControl.acquireBacklog(flow, costBytes);
+  }
+
+  /**
+   * Returns {@code permit}, or closes it and throws if a delivery failed during the wait for it. A
+   * successor would keep other projects out of the window until it timed out at the receiver.
+   */
+  private static Permit requireNoFailure(Queue<CompletableFuture<Void>> deliveries, Permit permit) {
+    if (deliveries.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+      permit.close();
+      deliveries.forEach(Tasks::await);
+    }
+    return permit;
+  }
+
   private CompletableFuture<Void> startDelivery(
       Route route,
       Batch batch,
       Content content,
+      Permit permit,
       Future<Void> filesSent,
       VersionVector acknowledged) {
     boolean live = content.liveDelivery().isPresent();
-    long costBytes =
-        content.deliveryBytes() + (long) batch.records().size() * BacklogCredit.RECORD_COST_BYTES;
-    Permit permit = live ? Permit.UNLIMITED : flowControl.acquireBacklog(flow, costBytes);
     CompletableFuture<Void> completion =
         site.tasks()
             .runAsync(() -> {
