@@ -21,8 +21,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
- * The JVM's ahead-of-time cache of a node's linked classes and method profiles (JEP 483 and 515). A
- * JVM starts without it if it was made for other jars or another JDK.
+ * The JVM's ahead-of-time cache of a node's loaded and linked classes (JEP 483). A JVM starts
+ * without it if it was made for other jars or another JDK.
  */
 public final class AotCache {
   private static final Duration RECORDING_TIMEOUT = Duration.ofMinutes(5);

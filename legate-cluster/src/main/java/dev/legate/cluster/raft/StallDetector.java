@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ final class StallDetector {
   private final ConsensusGroup group;
   private final Duration checkInterval;
   private final Map<String, MemberStatus> followers = new ConcurrentHashMap<>();
+  private final Set<String> stalledFollowers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean transferring = new AtomicBoolean();
   private long observedAppliedIndex;
   private Duration stall = Duration.ZERO;
@@ -61,12 +63,13 @@ final class StallDetector {
       return Optional.empty();
     }
     for (String node : Quorums.listAllMembers(own)) {
-      consensus.requestStatus(node, groupId, status -> followers.put(node, status));
+      consensus.requestStatus(node, groupId, this::recordStatus);
     }
     List<String> successors =
         followers.values().stream()
             .filter(status -> isAhead(status, own))
             .map(MemberStatus::getNode)
+            .filter(node -> !stalledFollowers.contains(node))
             .toList();
     // Without a working quorum elsewhere, as when all disks are slow, no leader would do better.
     lag = Quorums.isQuorum(own, successors::contains) ? lag.plus(checkInterval) : Duration.ZERO;
@@ -78,6 +81,18 @@ final class StallDetector {
       consensus.executor().execute(() -> transferLeadership(successors.getFirst()));
     }
     return Optional.empty();
+  }
+
+  /**
+   * A follower whose disk hung later than the leader's is ahead, but could not even serve reads.
+   */
+  private void recordStatus(MemberStatus status) {
+    MemberStatus previous = followers.put(status.getNode(), status);
+    if (previous != null && status.getFlushIndex() < previous.getLastIndex()) {
+      stalledFollowers.add(status.getNode());
+    } else {
+      stalledFollowers.remove(status.getNode());
+    }
   }
 
   private static boolean isAhead(MemberStatus follower, MemberStatus leader) {
