@@ -40,7 +40,8 @@ reports that it is starting until it has been ready once. After that change, thr
 
 A restart on this machine misses the goal of 10 s, for lack of CPU time. A profile of its first 12 s showed 23 s of it: 8 s of
 compilation, 6 s in the main thread and 3 s applying entries. An archive of the node's classes (`-Xshare:dump`, 116 MB) gave
-10 to 15 s against 15 to 21 s, in two alternating pairs of three restarts. It needs a training run for each build and JDK, so it is not shipped.
+10 to 15 s against 15 to 21 s, in two alternating pairs of three restarts. It needs a training run for each build and JDK, so it was not shipped
+until [a later change](start-up.md).
 
 ## A hang at start-up
 

@@ -26,8 +26,8 @@ later: after 65,000 pushes, at 200 a second on a 32-core machine, a push took 4.
 defaults, 4.5–5.3 with them, and 5.0–6.0 with 50, 500, 6 (three runs each). Their effect on the loops of a large
 push or a repack was not measured.
 
-- **The AOT cache** is not shipped. It saves 2 s of start-up and a quarter of the warm-up, but its 125 MB need a
-  training run with the same jars and JDK build. It would be missing after each upgrade.
+- **The AOT cache** saves 2 s of start-up and a quarter of the warm-up, but its 125 MB need a training run with the
+  same jars and JDK build. It was [added later](start-up.md), without its profiles.
 - **Lower thresholds** also save a quarter of the warm-up, but delay readiness by 2 s. Lowering only tier 4's
   changed the CPU time by less than the noise (9.0–10.6 against 9.9–10.8 ms, three pairs).
 
