@@ -13,6 +13,12 @@ class SimulationTest {
     assertThat(writeCount).isGreaterThan(10_000);
   }
 
+  /** The primary loses a lease row whose protection rule has overtaken it. */
+  @Test
+  void keepsProtectedBranchesAtRestoredPrimary() {
+    assertThat(Simulation.run(1_131_695)).isPositive();
+  }
+
   @Test
   void repeatsRunForSameSeed() {
     assertThat(Simulation.run(7)).isEqualTo(Simulation.run(7));
