@@ -1,14 +1,14 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.ProtectionRule;
-import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -106,12 +106,12 @@ public final class Dependencies {
         case LEASE_RECALLED -> writes.add(change.getLeaseRecalled().getScope());
         case PIN -> writes.add(change.getPin().getScope());
         case PROTECTION -> {
-writes.add(PROTECTION);
-// Without the lease row of its scope, a rule would not keep its names at the primary.
-for (ProtectionRule rule : change.getProtection().getRulesList()) {
-reads.add(new BranchPattern(rule.getPattern()).getEnclosingScope());
-}
-}
+          writes.add(PROTECTION);
+          // Without the lease row of its scope, a rule would not keep its names at the primary.
+          for (ProtectionRule rule : change.getProtection().getRulesList()) {
+            reads.add(new BranchPattern(rule.getPattern()).getEnclosingScope());
+          }
+        }
         case LFS_OBJECT -> writes.add(LFS_OBJECTS);
         case REVIEW -> collectNames(change.getReview(), writes, reads);
         case EARLY_RECORD ->

@@ -53,7 +53,12 @@ final class Dispatcher {
     try {
       serve(route, request, origin);
     } catch (IOException | RuntimeException e) {
-      respondWithError(route, request, toHttpError(route, e));
+      HttpError error = toHttpError(route, e);
+      if (error.status() == 503 && !origin.proxied()) {
+        // A TCP load balancer can send only a new connection to a healthy node.
+        http.header("Connection", "close");
+      }
+      respondWithError(route, request, error);
     } finally {
       recordCompletion(route, request, System.nanoTime() - startNanos);
       MDC.remove("request");

@@ -62,6 +62,13 @@ class NodeCommandTest {
         await()
             .atMost(TestCluster.TIMEOUT)
             .until(() -> site.node(0).api(admin).send("GET", "/api/v3/user", null).status() == 503);
+        assertThat(
+                site.node(0)
+                    .api(admin)
+                    .send("GET", "/api/v3/user", null)
+                    .headers()
+                    .firstValue("Connection"))
+            .contains("close");
         cluster.process(site.node(0)).kill();
         pushes.awaitProgress();
         pushes.stopAndVerify(site.nodes().subList(1, 4));
