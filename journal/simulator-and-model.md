@@ -53,6 +53,10 @@ arrival, and a restored replica receives its numbers before it recovers. 20,000 
 and no violation; the search gave none in 460,484 and 347,614 states. Without the state machine's check for a
 superseded attempt, the 300 seeds of CI report a P6 violation.
 
+Seed 1131695, one of 100,000 new ones, broke P5. A protection rule reached the replica early, without the earlier lease row
+of its scope. The primary was restored, got only the rule back, and then granted `refs/heads` with the protected names in
+it. We had assumed that a rule and its row share a record, which holds only if the row is new. A rule now depends on its scope.
+
 The outbox bugs that it found are in [one-log-per-project.md](one-log-per-project.md).
 
 ## Planted bugs
