@@ -29,6 +29,9 @@ backlog is empty or the backup is complete, destroys the site, and resumes them 
 | Webhooks, once in 3,365 deliveries | A hook delivered version 9 of a branch before versions 6 to 8. Those had overtaken the backlog with the lease, and their events waited for the stream. | Events fire when a record is applied early. |
 | Webhooks, with `cluster.payloadRetention=30s` | A restored site whose backup was older than that received projects as snapshots, and its hooks skipped the changes in them. | At first a documented limit. The events are now [rebuilt](webhooks-and-audit.md#events-that-arrive-in-a-snapshot). |
 | New reviews refused, after 14 of 14 restores of a replica | The restore voids the replica's number blocks, and its recovery ended before new ones arrived. | A push now requests a block. Refusals remained if the link dropped within seconds of the recovery: 8 of 34 restores in the checker, whose link is down about half of the time. The primary now [grants blocks during the recovery](site-transport.md#restores). |
+| The slowest request of a run that reported no violation | A request hung for 69 s on a healthy node, until a later fault killed the node. It had connected while the node restarted inside its process after a full disk, and a stopping Jetty leaks a socket that has no endpoint yet. Plain Jetty left 33 clients hanging in 300 stops. | The node closes accepted sockets itself: 0 in 300 stops. |
+| Recovery, on separate machines at 250 pushes a second | After power losses, one node sent no backlog for five minutes, with the link up and no warning. All its streams waited for the send window, and nothing was in flight. A failed file transfer completed a delivery's future before its task started; `CompletableFuture.runAsync` then skips the task, which was to release the permit. | Nothing else completes that future. A stream also sends no successor of a failed delivery, which held the window until it timed out. |
+| Recovery, with three sites | A keep-alive connection through the TCP load balancer stayed on a removed node, which answered 503 for three minutes while its site was healthy. | A node closes the connection after status 503. |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
 The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
@@ -58,6 +61,38 @@ The checker then gained revisions, web forms, repeats, projects, search, webhook
 | `ece7cd5` | 12 minutes, short retention | 30,720 | 73 | 109 refs with webhook events that a snapshot skipped |
 | `ece7cd5` | Every kind of fault, with six nodes on two cores | 18,845 | 68 | 0 |
 
+The runs before format version 3 follow. None violated P1 to P7. The refused reviews and skipped events followed restores, and
+are in the table of bugs.
+
+| Commit | Cluster | Minutes | Operations | Faults | Other violations |
+|---|---|---|---|---|---|
+| `934034e` | Default | 17 | 105,867 | 221 | 0 |
+| `934034e` | Short retention, frequent repacking and scrubbing; no restores | 14 | 63,868 | 135 | 0 |
+| `934034e` | Only changes of members, wiped nodes and cuts | 5 | 28,913 | 51 | 0 |
+| `4392862` | Six separate 6-core VMs | 14 | 736,669 | 15 | 0 |
+| `4392862` | Default | 25 | 127,105 | 200 | 0 |
+| `4392862` | `--nodes 5` | 18 | 59,569 | 111 | 15 refused reviews |
+| `4392862` | Three sites | 18 | 63,766 | 180 | 18 refused reviews |
+| `4392862` | Handoff on every forwarded push | 18 | 74,993 | 147 | 0; refused reviews were counted only in part |
+| `4392862` | Short retention, frequent repacking and scrubbing | 12 | 53,563 | 113 | 29 refs with skipped events |
+| `65ea1a5` | Default, 32 clients | 60 | 248,268 | 508 | 29 refused reviews |
+| `65ea1a5` | Default, 48 clients | 60 | 331,010 | 403 | 22 refused reviews |
+| `f035731` | Three sites | 60 | 241,039 | 569 | 66 refused reviews |
+
+The checker then gained merge when ready, fetches into existing clones, protocol version 0, and delivery IDs across a restore:
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `f3f6943` and soon after | 5 x 5 to 10 minutes: default, short retention with restores, three sites, disk faults | 181,027 | 419 | 0 reported; one request hung on Jetty's leaked socket |
+| `f82f039` | 18 minutes, short retention with restores | 74,551 | 179 | 0 |
+| `f82f039` | 14 minutes on separate machines, with 11 power losses | 949,876 | 20 | The leaked permits. The node was restarted manually, and all other checks then passed. |
+| `f82f039` | Three sites, seed 110813, aborted after 4 minutes | 4,264 | 42 | The connection to a removed node |
+| `f82f039` | Default, seed 110811, aborted after 37 of 60 minutes | 142,919 | 377 | 49, from a backlog of three projects that never drained |
+
+The last run had the symptoms of the leaked permits: a connected link, no bytes sent and no retries logged. Its nodes exited
+before a thread dump was taken, so the cause is not proven. With the fixes, the same faults on separate machines left no backlog,
+and no request failed for lack of progress; before, at least 133 had.
+
 The checker does not require a request to succeed during a fault. In four of these runs, none of 4,349 local
 requests to surviving nodes failed during a fault of one node. That includes 1,747 around 20 planned stops, for which
 requests through the load balancer were counted too.
@@ -75,6 +110,7 @@ clients, about 14 faults and 3,000 operations). The last ran on separate machine
 | No ownership check | 354 | P1: acknowledged pushes lost, no convergence; P4: a history that is not a prefix |
 | No recovery guard | 70 | P1: acknowledged pushes, reviews and a merge lost; P3: IDs issued twice |
 | A merge does not check the review's version (two minutes, 48 clients) | 10 | P2: a review took both a merge and a new revision |
+| A site cancels merge when ready locally after it has asked for the merge (two minutes, 48 clients, only cuts) | 5 | P1: an acknowledged cancellation was lost |
 | The Raft log is never synced | 523 | P1: acknowledged pushes lost; P3; P4 |
 
 Two first attempts were not caught:
@@ -116,5 +152,9 @@ answer, and showing that nothing arrives would need a timer.
   with 66 refusals as clean. The counts in docs/testing.md come from the recorded histories.
 - The first guess for the skipped webhook events was the jump of a hook's cursor past trimmed records. A warning added
   there never appeared in the next run: a snapshot does not move that position.
+- The two-minute limit misses a hang that a later fault ends, and each node is killed about that often. Read the report's
+  longest durations too.
+- With `--faults` limited to `RESTORE_SITE` and cuts, the other site crashes every nine seconds while a restore waits for an empty
+  backlog, and that wait can time out. Select some faults of one node as well.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.
