@@ -141,7 +141,50 @@ when RocksDB is about to stall.
 
 ## Three nodes a site
 
-The tuning above used one node a site. The only full-size run with three, which is in [the manual](../docs/sites.md#measured-drain),
-had a draining p99 of 2.5 to 5 s, 25 to 45 times the connected one. The cause is not known. Six nodes shared one disk, and the
-host was busy. Other suspects are the pacing of background writes together with RocksDB's delayed write rate of 16 MB/s,
-which was restored after the tuning, and credits that react too slowly.
+The tuning above used one node a site. The first full-size run with three had a draining p99 of 2.5 to 5 s, at 70% of the
+link, with six nodes on one disk of a busy host. We suspected the disk pacer, RocksDB's delayed write rate and the credits,
+and changed none of them. `/proc/diskstats` showed that a backlog of 23 MB/s caused 350 to 750 MB/s of writes.
+
+**Blob collection was quadratic.** RocksDB copies the oldest quarter of all blob files in every compaction, live or not, and
+a backlog's payloads are all live. Collection now runs only while more than half of the blob bytes are garbage.
+
+That change alone (1e16cb5), in three alternating runs of `store --projects 50 --binary-bytes 120000 --rate 400 --pushes 8000`:
+
+| For each push of the second round | Before | After |
+|---|---|---|
+| Written, KB | 1,118, 1,092, 1,088 | 756, 739, 770 |
+| CPU time of flushes and compactions, µs | 1,833, 1,811, 2,141 | 814, 830, 1,131 |
+
+`backlog --cores 9 --duration 25s`, in three alternating runs. The second build also has a day's other changes.
+
+| | f4ef168 | f82f039 |
+|---|---|---|
+| Drain, Mbit/s | 132, 136, 92 | 180, 185, 187 |
+| Primary's p99 while draining, ms | 110, 253, 192 | 49, 49, 105 |
+| Replica's p99 while draining, ms | 73, 180, 181 | 57, 45, 103 |
+| Urgent push, s | 1.0, 52.9, 0.8 | 1.0, 1.0, 1.2 |
+| Merge, s | 1.0, 52.9, 1.1 | 1.2, 1.2, 1.4 |
+| Written in the whole run, GB | 175, 178, 184 | 139, 137, 139 |
+
+The p99 of seconds did not recur on the old build, so it is unproven that this was its cause. The wait of 53 s is probably the
+unexplained one above, and nothing shows that it is gone.
+
+**A lower limit for inline packs was rejected** (e38a729, removed in 12a549a). An inline byte is written twice each to the
+Raft log, the write-ahead log and blob files; a byte in a file is written once. With 128 KiB instead of 512, one half-size
+run wrote 42 GB instead of 59. But on a saturated machine the median push of 300 KB took 209 and 351 ms instead of 82 and 86,
+and a forward gained a round trip. Pushes matter more than drains.
+
+**Files in flight** (8e421b6) came from that experiment. A live delivery waited a round trip for its files, and so did every
+later record of its project. It now follows files of up to 1 MiB at once, and the receiver waits.
+
+That change alone cut the median lag of an 800 KB push from 325, 317 and 320 ms to 124, 124 and 125, in alternating runs of
+`replication --nodes 1 --probe-bytes 800000` with little other load.
+
+That change cost two bugs. The first version ignored a failed transfer. Its fix completed the delivery's future
+exceptionally, and `CompletableFuture.runAsync` skips a task whose future is already complete, so the task never returned its
+permit. After a power loss of the primary, one node sent no backlog until it was restarted. The history checker found it on
+separate machines; `PipelinedFilesTest` now reproduces it. So does a five-minute run of the checker with disk and link faults
+and `federation.bulkConnections=1`: a node of the old build had 15 streams waiting and none sending, and the fixed build passed.
+
+Smaller preallocation of Raft segments gains nothing: a synced append of 3 KB took 75 to 91 µs of CPU time with 64 KiB to 1 MiB,
+and twice that with none.

@@ -87,10 +87,64 @@ status requests. A poll for the metadata leader asked every node in the settings
 replaced, so each synchronization cost 30 calls. With both changes, the primary's CPU time at 200 pushes a
 second fell from 102–110 to 53–55 ms a push, background work included.
 
+## Throughput of an earlier build
+
+These runs precede the AOT cache and format version 3. `scripts/benchmark scale-out` loaded a replica, 190 ms from a
+primary of the same size, on AMD EPYC VMs with a tunnelled network. Nodes served plain HTTP, `git.maxRequestsPerUser` was
+1024, and JIT compiler threads had a raised priority. No run lost a push.
+
+These 2-core VMs differed in speed by a factor of two, so we timed 30 for each site and kept the middle 21. Each of three
+runs drew its nodes from those at random, and used 32 clients a node and `--projects 1000 --warm-up 180s --rounds 2
+--duration 15s`. The table has the mean and the range of the rounds, in pushes a second. No request failed, and
+the primary caught up within a second.
+
+| Nodes a site | Uniform, HAProxy [routing by project](../docs/replication.md#routing) | Uniform, random node | Zipf, by project (two runs) |
+|---|---|---|---|
+| 3 | 507 (427–621) | 348 (286–410) | 467 (380–516) |
+| 6 | 895 (772–969) | 620 (541–710) | 807 (642–1,056) |
+| 12 | 1,710 (1,570–1,789) | 1,047 (947–1,119) | 1,258 (1,075–1,464) |
+| 12 against 3 | 3.4 times (4.0, 3.2 and 3.0 by run) | 3.0 times | 2.7 times |
+
+Skewed traffic scales less, because one node leads the most popular project.
+
+In one run with the C1 compiler only, a single site grew from 3 to 12 nodes under full load. Its existing projects went
+from 422–467 to 1,350–1,501 pushes a second within a minute, and no push failed during the moves.
+
+## 140,000 projects on that build
+
+`--rate 200 --idle-projects 139000` measures at 200 pushes and 1,000 fetches a second, adds projects of one commit, and
+measures again. Each column is one installation, with a figure for each round.
+
+| | Two sites of three 8-core nodes, both loaded | Three sites of 30 2-core nodes, one loaded |
+|---|---|---|
+| Push p50 with 1,000 projects | 25–29 ms | 34–51 ms |
+| Push p50 with 140,000 | 24–35 ms | 27–30 ms |
+| Push p99 with 1,000 | 112, 114, 110, 120 ms | 475, 220, 267 ms |
+| Push p99 with 140,000 | 157, 1,068\*, 105\*, 103\*, 155, 105, 210\* ms | 517, 294, 138 ms |
+| New projects a second | 805–1,024 | 188–298 |
+| RSS of a node | 1.3–1.5 GiB | 0.7–1.2 GiB |
+
+\* In these rounds, 6 to 42% of a site's fetches were not sent, because the load generator already had 2,000 in flight. The
+nodes were about 30% busy; the generator is the probable limit, but that is unproven. The 30-node run is from a
+slightly earlier build with a 2 GiB heap, and its link delay began during its first rounds.
+
+In a large site, the leader of the metadata shard saturates first during an import: it was 90% busy while most
+other nodes were at 40 to 65%.
+
 ## An unexplained backlog of fetches
 
 One process generated 1,000 fetches a second for each of two sites. With 1,000 projects all four rounds kept up;
 with 140,000, four of seven reached the generator's limit of 2,000 fetches in flight, at both sites at once. The
 nodes were about 30% busy, and their logs after the first three gave fetch requests a p99 below 20 ms. Pushes
 use their own sockets and mostly kept their latency. We suspect the generator's shared HTTP client, but did not
-prove it. Next, run one generator for each site.
+prove it.
+
+The generator now spreads its requests over four HTTP clients, each with its own selector thread. At f82f039, all
+eight rounds kept up, and push p99 at the replica was 59 to 63 ms with 140,000 projects. That fits the suspicion,
+but the build and the VMs also differed, and we did not repeat the run with one client.
+
+## A slower large push
+
+At f82f039, a push of 2 GiB took 146 s, and raised the p99 of small pushes from 63 to 108 ms. The earlier build, on
+another 8-core VM, took 104 s, with 75 and 67 ms. Each is one run, and these VMs differ by more than that, so we do not
+know whether it is a regression.
