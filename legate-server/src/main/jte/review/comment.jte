@@ -7,8 +7,9 @@
 @import dev.legate.server.web.review.ThreadView
 @param Page page
 @param ReviewContext context
-@param Comment comment
+@param Comment header
 @param ThreadView thread
+!{Comment comment = context.reviews().loadBody(header);}
 !{String url = context.url() + "/comments/" + comment.getId();}
 !{boolean own = context.isCurrentUser(comment.getAuthor());}
 !{boolean reachable = page.isReachable(comment.getOwnerSite());}

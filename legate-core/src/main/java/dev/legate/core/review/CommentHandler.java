@@ -187,7 +187,7 @@ final class CommentHandler {
     if (threadIds.isEmpty()) {
       return List.of();
     }
-    return view.listComments(review.getNumber()).stream()
+    return view.listCommentHeaders(review.getNumber()).stream()
         .filter(comment -> threadIds.contains(comment.getThreadId()))
         .map(Comment::getAuthor)
         .toList();

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The comments at one position of a file.
  *
- * @param comments oldest first, never empty, without deleted ones
+ * @param comments headers, oldest first, never empty, without deleted ones
  */
 public record CommentThread(
     long id, CommentAnchor anchor, List<Comment> comments, ThreadResolution resolution) {

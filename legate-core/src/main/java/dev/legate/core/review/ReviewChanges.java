@@ -150,7 +150,8 @@ final class ReviewChanges {
     checkInvariant(
         writer.equals(owner), "%s wrote comment %d, which %s owns", writer, comment.getId(), owner);
 
-    tables.put(ReviewTables.COMMENTS, key, comment);
+    tables.put(ReviewTables.COMMENTS, key, ReviewView.toHeader(comment));
+    tables.put(ReviewTables.COMMENT_BODIES, key, comment.getBody());
     putIndexKey(ReviewIndex.byComment(comment.getId()));
     int delta = countVisible(comment) - previous.map(ReviewChanges::countVisible).orElse(0);
     recordActivity(

@@ -22,8 +22,11 @@ final class ReviewTables {
   /** (number, logical time, site, index within the record). */
   static final Table<ReviewEvent> EVENTS = Table.ofMessages(0x22, ReviewEvent.parser());
 
-  /** (number, comment ID). */
+  /** (number, comment ID). A row is a header; one that format 3 wrote still has its body. */
   static final Table<Comment> COMMENTS = Table.ofMessages(0x23, Comment.parser());
+
+  /** (number, comment ID). Kept apart, so that the cost of a list does not depend on the bodies. */
+  static final Table<String> COMMENT_BODIES = Table.ofStrings(0x2f);
 
   /** (number, thread ID). */
   static final Table<ThreadResolution> RESOLUTIONS =

@@ -154,21 +154,48 @@ public final class ReviewView {
         .orElse(ReviewActivity.getDefaultInstance());
   }
 
-  /** Returns the comments of all kinds, including deleted ones, in the order of their IDs. */
-  public List<Comment> listAllComments(int number) {
-    return tables.list(ReviewTables.COMMENTS, Key.of(number));
+  /**
+   * Returns the headers of all comments, including deleted ones, in the order of their IDs. A
+   * header has {@code body_length} instead of {@code body}; see {@link #loadBody}.
+   */
+  public List<Comment> listAllCommentHeaders(int number) {
+    List<Comment> headers = new ArrayList<>();
+    tables.scan(
+        ReviewTables.COMMENTS,
+        Key.of(number),
+        ScanOrder.ASCENDING,
+        row -> headers.add(toHeader(row)));
+    return headers;
   }
 
-  /** Returns the comments of all kinds that are not deleted, in {@link WriteStamps#ORDER}. */
-  public List<Comment> listComments(int number) {
-    return listAllComments(number).stream()
+  /** Returns the headers of the comments that are not deleted, in {@link WriteStamps#ORDER}. */
+  public List<Comment> listCommentHeaders(int number) {
+    return listAllCommentHeaders(number).stream()
         .filter(comment -> !comment.getDeleted())
         .sorted(COMMENT_ORDER)
         .toList();
   }
 
-  public List<Comment> listComments(int number, Comment.Kind kind) {
-    return listComments(number).stream().filter(comment -> comment.getKind() == kind).toList();
+  public List<Comment> listCommentHeaders(int number, Comment.Kind kind) {
+    return listCommentHeaders(number).stream()
+        .filter(comment -> comment.getKind() == kind)
+        .toList();
+  }
+
+  /** Returns the whole comment that {@code header} stands for. */
+  public Comment loadBody(Comment header) {
+    Key key = Key.of(header.getReviewNumber()).add(header.getId());
+    return tables
+        .find(ReviewTables.COMMENT_BODIES, key)
+        .map(body -> header.toBuilder().clearBodyLength().setBody(body).build())
+        .or(() -> tables.find(ReviewTables.COMMENTS, key))
+        .orElseThrow();
+  }
+
+  static Comment toHeader(Comment comment) {
+    return comment.getBody().isEmpty()
+        ? comment
+        : comment.toBuilder().clearBody().setBodyLength(comment.getBody().length()).build();
   }
 
   /** Returns a comment that is not deleted, or refuses with {@code NOT_FOUND}. */
@@ -183,7 +210,8 @@ public final class ReviewView {
   public Optional<Comment> findComment(long commentId) {
     return tables
         .find(ReviewTables.INDEX, ReviewIndex.byComment(commentId))
-        .flatMap(number -> tables.find(ReviewTables.COMMENTS, Key.of(number).add(commentId)));
+        .flatMap(number -> tables.find(ReviewTables.COMMENTS, Key.of(number).add(commentId)))
+        .map(this::loadBody);
   }
 
   /** Returns an inline comment of the review, even a deleted one, or refuses. */
@@ -191,6 +219,7 @@ public final class ReviewView {
     return tables
         .find(ReviewTables.COMMENTS, Key.of(number).add(commentId))
         .filter(comment -> comment.getKind() == Comment.Kind.INLINE)
+        .map(this::loadBody)
         .orElseThrow(() ->
             new RefusedException(
                 Code.NOT_FOUND,
@@ -203,7 +232,7 @@ public final class ReviewView {
     tables
         .list(ReviewTables.RESOLUTIONS, Key.of(number))
         .forEach(resolution -> resolutions.put(resolution.getThreadId(), resolution));
-    return listComments(number, Comment.Kind.INLINE).stream()
+    return listCommentHeaders(number, Comment.Kind.INLINE).stream()
         .collect(
             Collectors.groupingBy(Comment::getThreadId, LinkedHashMap::new, Collectors.toList()))
         .entrySet()

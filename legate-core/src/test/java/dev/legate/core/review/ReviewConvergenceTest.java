@@ -57,7 +57,7 @@ class ReviewConvergenceTest {
     for (int number : reviews.listNumbers()) {
       Review review = reviews.getReview(number);
       assertThat(reviews.listRevisions(number)).hasSize(review.getCurrentRevision().getNumber());
-      assertThat(reviews.listComments(number, Comment.Kind.INLINE))
+      assertThat(reviews.listCommentHeaders(number, Comment.Kind.INLINE))
           .hasSize(reviews.getActivity(number).getInlineCommentCount());
       if (Reviews.isOpen(review) && Reviews.followsBranch(review)) {
         assertThat(Reviews.getHeadId(review))
@@ -71,7 +71,7 @@ class ReviewConvergenceTest {
     ReviewView reviews = new ReviewView(site.view());
     int number = chooseItem(random, reviews.listNumbers());
     ReviewUser user = chooseItem(random, List.of(ASHA, BEN, CHEN));
-    List<Comment> comments = reviews.listComments(number);
+    List<Comment> comments = reviews.listCommentHeaders(number);
     Comment comment =
         comments.isEmpty() ? Comment.getDefaultInstance() : chooseItem(random, comments);
     boolean flag = random.nextBoolean();

@@ -296,7 +296,10 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     assertThat(reviews.listRevisions(undelivered))
         .extracting(Revision::getHeadId)
         .containsExactly(formatId(4), formatId(5));
-    assertThat(reviews.listComments(undelivered)).extracting(Comment::getBody).contains("Why?");
+    assertThat(reviews.listCommentHeaders(undelivered))
+        .map(reviews::loadBody)
+        .extracting(Comment::getBody)
+        .contains("Why?");
     assertThat(reviews.getReview(undelivered).getVotesList()).isEmpty();
     assertThat(reviews.getOwner(reviews.getReview(undelivered))).isEqualTo("frankfurt");
     assertThat(reviews.listAttention(undelivered))

@@ -36,6 +36,10 @@ final class CommentJson {
     };
   }
 
+  ObjectNode renderFromHeader(Comment header) throws IOException {
+    return renderComment(context.reviews().loadBody(header));
+  }
+
   private ObjectNode renderGeneral(Comment comment) {
     return renderCommonFields(comment)
         .put("url", links.getApiUrl() + "/issues/comments/" + comment.getId())

@@ -85,7 +85,7 @@ public final class CommentRoutes {
         Parameters.readOrder(request, "direction").orElse(ScanOrder.ASCENDING)
             == ScanOrder.DESCENDING;
     Stream<Comment> selected =
-        context.reviews().listComments(context.getReview(request).getNumber(), kind).stream()
+        context.reviews().listCommentHeaders(context.getReview(request).getNumber(), kind).stream()
             .filter(comment -> getUpdateTime(comment) >= sinceMillis);
     List<Comment> comments =
         (byUpdateTime
@@ -95,7 +95,7 @@ public final class CommentRoutes {
     PullRequests.respondPage(
         request,
         descending ? comments.reversed() : comments,
-        new CommentJson(context)::renderComment);
+        new CommentJson(context)::renderFromHeader);
   }
 
   private void createInlineComment(RequestContext request) {

@@ -136,7 +136,7 @@ final class ReviewJson {
                 comment ->
                     renderStamp(comment.getAuthor(), comment.getCreated())
                         .put("id", comment.getId())
-                        .put("body", comment.getBody())));
+                        .put("body", context.reviews().loadBody(comment).getBody())));
   }
 
   static ObjectNode renderDraft(ReviewDraft draft) throws IOException {

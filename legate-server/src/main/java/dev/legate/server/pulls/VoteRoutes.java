@@ -72,17 +72,17 @@ public final class VoteRoutes {
         request,
         context
             .reviews()
-            .listComments(context.getReview(request).getNumber(), Comment.Kind.SUMMARY),
-        new CommentJson(context)::renderComment);
+            .listCommentHeaders(context.getReview(request).getNumber(), Comment.Kind.SUMMARY),
+        new CommentJson(context)::renderFromHeader);
   }
 
   private static void listSummaryComments(RequestContext request, RenderContext context) {
     Comment summary = getSummary(request, context.reviews());
     List<Comment> comments =
-        context.reviews().listComments(summary.getReviewNumber()).stream()
+        context.reviews().listCommentHeaders(summary.getReviewNumber()).stream()
             .filter(comment -> comment.getSummaryId() == summary.getId())
             .toList();
-    PullRequests.respondPage(request, comments, new CommentJson(context)::renderComment);
+    PullRequests.respondPage(request, comments, new CommentJson(context)::renderFromHeader);
   }
 
   private void createSummary(RequestContext request) {

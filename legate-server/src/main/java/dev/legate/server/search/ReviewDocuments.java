@@ -1,6 +1,7 @@
 package dev.legate.server.search;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
@@ -62,7 +63,7 @@ final class ReviewDocuments {
   static Document createDocument(int shardId, ReviewView view, Review review) {
     long projectId = view.project().projectId();
     int number = review.getNumber();
-    List<Comment> comments = view.listComments(number);
+    List<Comment> comments = Lists.transform(view.listCommentHeaders(number), view::loadBody);
     Document document = new Document();
     for (Term term :
         List.of(

@@ -125,7 +125,8 @@ final class RecordRebuilder {
                 stamp, events.getLast().getActor(), ReviewChange.newBuilder().setUpdate(update)));
       }
     });
-    for (Comment comment : reviews.listAllComments(number)) {
+    for (Comment header : reviews.listAllCommentHeaders(number)) {
+      Comment comment = reviews.loadBody(header);
       if (!comment.getDeleted()) {
         writes.add(toWrite(comment.getCreated(), comment.toBuilder().clearEdited().build()));
       }

@@ -52,7 +52,7 @@ public final class ConversationPages {
   private void showConversation(RequestContext request, ReviewContext context) throws IOException {
     Project project = context.access().project();
     Review review = context.review();
-    List<Comment> comments = context.reviews().listComments(context.number());
+    List<Comment> comments = context.reviews().listCommentHeaders(context.number());
     MergeCheck check =
         Reviews.isOpen(review) ? checker.checkMerge(context.snapshot(), project, review) : null;
     ConversationView conversation =
