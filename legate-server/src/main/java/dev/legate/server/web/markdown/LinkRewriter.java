@@ -14,11 +14,13 @@ import org.commonmark.node.Text;
 final class LinkRewriter extends AbstractVisitor {
   private static final Pattern EXTERNAL_URL = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*:|//");
 
+  private final RenderBudget budget;
   private final String linkRootUrl;
   private final String imageRootUrl;
   private final String directoryPrefix;
 
-  LinkRewriter(String linkRootUrl, String imageRootUrl, String directory) {
+  LinkRewriter(RenderBudget budget, String linkRootUrl, String imageRootUrl, String directory) {
+    this.budget = budget;
     this.linkRootUrl = linkRootUrl;
     this.imageRootUrl = imageRootUrl;
     this.directoryPrefix = directory.isEmpty() ? "/" : "/" + directory + "/";
@@ -27,6 +29,8 @@ final class LinkRewriter extends AbstractVisitor {
   @Override
   public void visit(Link link) {
     String destination = link.getDestination();
+    // Any number of links can share one long definition.
+    budget.chargeCharacters(destination.length());
     if (destination.startsWith("#")) {
       link.setDestination("#" + Markdown.HEADING_ID_PREFIX + destination.substring(1));
     } else if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
@@ -38,6 +42,7 @@ final class LinkRewriter extends AbstractVisitor {
   @Override
   public void visit(Image image) {
     String destination = image.getDestination();
+    budget.chargeCharacters(destination.length());
     if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
       image.setDestination(resolvePath(imageRootUrl, destination));
       return;
@@ -54,6 +59,7 @@ final class LinkRewriter extends AbstractVisitor {
   }
 
   private String resolvePath(String rootUrl, String path) {
+    budget.chargeCharacters(rootUrl.length() + directoryPrefix.length());
     return rootUrl + (path.startsWith("/") ? "" : directoryPrefix) + path;
   }
 }

@@ -1,6 +1,8 @@
 package dev.legate.server.web.markdown;
 
 import gg.jte.html.HtmlContent;
+import java.io.StringWriter;
+import java.time.Duration;
 import java.util.List;
 import org.commonmark.Extension;
 import org.commonmark.ext.autolink.AutolinkExtension;
@@ -9,13 +11,15 @@ import org.commonmark.ext.gfm.tables.TablesExtension;
 import org.commonmark.ext.heading.anchor.HeadingAnchorExtension;
 import org.commonmark.ext.task.list.items.TaskListItemsExtension;
 import org.commonmark.node.Node;
+import org.commonmark.node.Visitor;
 import org.commonmark.parser.Parser;
 import org.commonmark.renderer.html.DefaultUrlSanitizer;
 import org.commonmark.renderer.html.HtmlRenderer;
 
 /**
  * The only source of HTML that templates do not escape. HTML in the input stays text, and a link
- * keeps its destination only if that is relative or uses HTTP, HTTPS or mailto.
+ * keeps its destination only if that is relative or uses HTTP, HTTPS or mailto. A document that
+ * exceeds its {@link RenderBudget} is shown as its source.
  */
 public final class Markdown {
   /** Keeps heading IDs apart from the IDs that scripts rely on. */
@@ -24,20 +28,22 @@ public final class Markdown {
   /** The renderer is recursive. Deeper nesting is rendered as plain text. */
   private static final int MAX_NESTING_DEPTH = 50;
 
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
   private static final List<Extension> EXTENSIONS =
       List.of(
           AutolinkExtension.create(),
           StrikethroughExtension.create(),
           TablesExtension.create(),
           TaskListItemsExtension.create());
-  private static final Parser PARSER =
-      Parser.builder()
-          .extensions(EXTENSIONS)
-          .maxOpenBlockParsers(MAX_NESTING_DEPTH)
-          .maxInlineNesting(MAX_NESTING_DEPTH)
-          .build();
 
-  private Markdown() {}
+  private final String source;
+  private final RenderBudget budget;
+
+  Markdown(String source, RenderBudget budget) {
+    this.source = source;
+    this.budget = budget;
+  }
 
   /**
    * Renders a comment or a description, with line breaks, mentions and review references.
@@ -46,14 +52,16 @@ public final class Markdown {
    */
   public static HtmlContent renderComment(
       String source, String projectUrl, List<String> commentedLines) {
-    Node document = PARSER.parse(source);
-    document.accept(new LinkRewriter(projectUrl + "/blob/HEAD", projectUrl + "/raw/HEAD", ""));
-    document.accept(new ReferenceLinker(projectUrl));
-    return renderHtml(
-        document,
-        HtmlRenderer.builder()
-            .softbreak("<br>\n")
-            .nodeRendererFactory(context -> new SuggestionRenderer(context, commentedLines)));
+    long lineLength = commentedLines.stream().mapToLong(line -> line.length() + 1L).sum();
+    RenderBudget budget = new RenderBudget(source.length() + lineLength, TIMEOUT);
+    return new Markdown(source, budget)
+        .render(
+            List.of(
+                new LinkRewriter(budget, projectUrl + "/blob/HEAD", projectUrl + "/raw/HEAD", ""),
+                new ReferenceLinker(projectUrl)),
+            HtmlRenderer.builder()
+                .softbreak("<br>\n")
+                .nodeRendererFactory(context -> new SuggestionRenderer(context, commentedLines)));
   }
 
   /**
@@ -65,27 +73,63 @@ public final class Markdown {
    */
   public static HtmlContent renderDocument(
       String source, String linkRootUrl, String imageRootUrl, String directory) {
-    Node document = PARSER.parse(source);
-    document.accept(new LinkRewriter(linkRootUrl, imageRootUrl, directory));
+    RenderBudget budget = new RenderBudget(source.length(), TIMEOUT);
     Extension anchors = HeadingAnchorExtension.builder().idPrefix(HEADING_ID_PREFIX).build();
-    return renderHtml(document, HtmlRenderer.builder().extensions(List.of(anchors)));
+    return new Markdown(source, budget)
+        .render(
+            List.of(new LinkRewriter(budget, linkRootUrl, imageRootUrl, directory)),
+            HtmlRenderer.builder().extensions(List.of(anchors)));
   }
 
-  private static HtmlContent renderHtml(Node document, HtmlRenderer.Builder builder) {
-    String html =
-        builder
-            .extensions(EXTENSIONS)
-            .escapeHtml(true)
-            .sanitizeUrls(true)
-            .urlSanitizer(new DefaultUrlSanitizer(List.of("http", "https", "mailto")))
-            .attributeProviderFactory(context ->
-                (node, tagName, attributes) -> {
-                  if (tagName.equals("input")) {
-                    attributes.put("aria-label", "Task done");
-                  }
-                })
-            .build()
-            .render(document);
-    return output -> output.writeContent(html);
+  HtmlContent render(List<Visitor> rewriters, HtmlRenderer.Builder renderer) {
+    try {
+      budget.chargeSource(source);
+      Node document =
+          Parser.builder()
+              .extensions(List.of(budget))
+              .extensions(EXTENSIONS)
+              .maxOpenBlockParsers(MAX_NESTING_DEPTH)
+              .maxInlineNesting(MAX_NESTING_DEPTH)
+              .build()
+              .parse(source);
+      rewriters.forEach(document::accept);
+      String html = renderHtml(document, renderer);
+      return output -> output.writeContent(html);
+    } catch (RenderBudget.ExceededException | IllegalArgumentException _) {
+      // The parser reports its own limits with IllegalArgumentException.
+      return output -> {
+        output.writeContent(
+            "<p class=\"muted small\">This text is too complex to format, so its source is shown.</p>"
+                + "<pre class=\"preformatted\">\n");
+        output.setContext("pre", null);
+        output.writeUserContent(source);
+        output.writeContent("</pre>");
+      };
+    }
+  }
+
+  private String renderHtml(Node document, HtmlRenderer.Builder builder) {
+    StringWriter html =
+        new StringWriter() {
+          @Override
+          public void write(String text) {
+            budget.chargeCharacters(text.length());
+            super.write(text);
+          }
+        };
+    builder
+        .extensions(EXTENSIONS)
+        .escapeHtml(true)
+        .sanitizeUrls(true)
+        .urlSanitizer(new DefaultUrlSanitizer(List.of("http", "https", "mailto")))
+        .attributeProviderFactory(context ->
+            (node, tagName, attributes) -> {
+              if (tagName.equals("input")) {
+                attributes.put("aria-label", "Task done");
+              }
+            })
+        .build()
+        .render(document, html);
+    return html.toString();
   }
 }
