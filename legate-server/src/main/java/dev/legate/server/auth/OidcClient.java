@@ -1,7 +1,7 @@
 package dev.legate.server.auth;
 
 import static com.google.common.base.Strings.nullToEmpty;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -33,8 +33,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import java.io.IOException;
 import java.net.URI;
-import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +49,7 @@ final class OidcClient {
 
   /** What the provider asserts. {@code verifiedEmail} is empty unless the provider verified it. */
   record Identity(
-      String externalId, String login, String name, String verifiedEmail, Set<String> groups) {}
+      String externalId, String login, String name, String verifiedEmail, GroupsClaim groups) {}
 
   OidcClient(OidcConfig config) {
     this.config = config;
@@ -83,8 +81,7 @@ final class OidcClient {
           nullToEmpty(claims.getStringClaim(config.loginClaim())),
           nullToEmpty(claims.getStringClaim("name")),
           emailVerified ? nullToEmpty(claims.getStringClaim("email")) : "",
-          Set.copyOf(
-              requireNonNullElse(claims.getStringListClaim(config.groupsClaim()), List.of())));
+          new GroupsClaim(claims.toJSONObject(), requireNonNull(config.groupsClaim())));
     } catch (IOException e) {
       throw describeUnavailability(e);
     } catch (GeneralException | BadJOSEException | JOSEException e) {

@@ -2,6 +2,7 @@ package dev.legate.server.auth;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
@@ -14,6 +15,8 @@ import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.server.auth.proto.Credential;
 import java.net.URI;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -97,10 +100,26 @@ public final class OidcService {
                     .setExternalId(identity.externalId())));
   }
 
-  private void syncTeams(long userId, Set<String> groups) {
+  private void syncTeams(long userId, GroupsClaim claim) {
     CatalogView view = catalog.syncView();
+    List<Team> mirroredTeams =
+        view.streamTeams().filter(team -> !team.getExternalGroup().isEmpty()).toList();
+    if (mirroredTeams.isEmpty()) {
+      return;
+    }
+    Set<String> groups =
+        claim
+            .readGroups(Set.copyOf(Lists.transform(mirroredTeams, Team::getExternalGroup)))
+            .orElseThrow(() ->
+                new RefusedException(
+                    Code.INVALID,
+                    "the ID token's claim %s is not a complete list of groups"
+                        .formatted(claim.name())));
+    // Additions come first: a user who changes teams must not leave the organization in between.
     for (Team team :
-        view.streamTeams().filter(team -> !team.getExternalGroup().isEmpty()).toList()) {
+        mirroredTeams.stream()
+            .sorted(Comparator.comparing(team -> !groups.contains(team.getExternalGroup())))
+            .toList()) {
       boolean inGroup = groups.contains(team.getExternalGroup());
       if (inGroup != view.isTeamMember(team, userId)) {
         Membership.Builder membership =

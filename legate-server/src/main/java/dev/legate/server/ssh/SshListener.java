@@ -121,6 +121,11 @@ final class SshListener implements Closeable {
             BuiltinMacs.hmacsha512etm,
             BuiltinMacs.hmacsha256,
             BuiltinMacs.hmacsha512));
+    // These sign with SHA-1. RSA keys still work, as rsa-sha2-256 and rsa-sha2-512.
+    server.setSignatureFactories(
+        server.getSignatureFactories().stream()
+            .filter(signature -> !signature.getName().matches("ssh-(rsa|dss).*"))
+            .toList());
     // OpenSSH 9.0 to 9.8 prefer sntrup761, which adds 100 ms to each command
     // (journal/read-path.md).
     server.setKeyExchangeFactories(

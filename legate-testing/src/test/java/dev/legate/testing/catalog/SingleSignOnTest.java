@@ -97,6 +97,30 @@ class SingleSignOnTest {
   }
 
   @Test
+  void keepsTeamsAndGrantsUnlessTheTokenShowsThatTheUserLeft() throws Exception {
+    admin.post("/api/v3/admin/organizations", Map.of("login", "tervane"));
+    admin.post("/api/v3/orgs/tervane/repos", Map.of("name", "ledger"));
+    for (String team : List.of("first", "second")) {
+      admin.post("/api/v3/orgs/tervane/teams", Map.of("name", team, "external_group", team));
+    }
+    assertTeamAfterSignIn(Map.of("groups", List.of("first")), "first");
+    String collaborator = "/api/v3/repos/tervane/ledger/collaborators/meera";
+    admin.put(collaborator, Map.of("permission", "write"));
+
+    assertTeamAfterSignIn(Map.of("groups", "first"), "first");
+    assertTeamAfterSignIn(
+        Map.of(
+            "_claim_names", Map.of("groups", "src1"),
+            "_claim_sources",
+                Map.of("src1", Map.of("endpoint", "https://graph.example.com/groups"))),
+        "first");
+    assertTeamAfterSignIn(Map.of("groups", List.of("second")), "second");
+
+    assertThat(admin.get(collaborator + "/permission").path("permission").asText())
+        .isEqualTo("write");
+  }
+
+  @Test
   void linksExistingAccountOnlyByVerifiedEmail() throws Exception {
     admin.post("/api/v3/admin/users", Map.of("login", "jonas", "email", "jonas@example.com"));
     Map<String, Object> claims =
@@ -156,6 +180,18 @@ class SingleSignOnTest {
     provider.destroyForcibly().waitFor();
 
     assertThat(signIn(Map.of()).body()).contains("legate user sign-in");
+  }
+
+  private static void assertTeamAfterSignIn(Map<String, Object> groupClaims, String expectedTeam)
+      throws IOException, InterruptedException {
+    Map<String, Object> claims = new HashMap<>(groupClaims);
+    claims.putAll(Map.of("sub", "6", "preferred_username", "meera"));
+    assertThat(signIn(claims).uri()).hasPath("/projects");
+    assertThat(
+            admin
+                .get("/api/v3/orgs/tervane/teams/" + expectedTeam + "/members")
+                .findValuesAsText("login"))
+        .containsExactly("meera");
   }
 
   /** Follows all redirects in a new browser, and returns the last response. */

@@ -71,6 +71,19 @@ class SshTest {
   }
 
   @Test
+  void refusesRsaSignatureWithSha1() throws IOException {
+    OpenSsh ssh = createClient("rsa");
+
+    assertThat(
+            ssh.run("ssh", site.node(0), "-oPubkeyAcceptedAlgorithms=rsa-sha2-256", "-T", HOST)
+                .stdout())
+        .contains(user.login());
+    assertThat(
+            ssh.run("ssh", site.node(0), "-oPubkeyAcceptedAlgorithms=ssh-rsa", "-T", HOST).stderr())
+        .contains("Permission denied (publickey)");
+  }
+
+  @Test
   void enforcesPermissionsAndOffersNoOtherCommands() throws IOException {
     TestUser owner = cluster.createUser("owner");
     TestProject project = cluster.createProject(owner);

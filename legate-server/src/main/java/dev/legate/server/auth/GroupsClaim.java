@@ -1,0 +1,34 @@
+package dev.legate.server.auth;
+
+import com.google.common.base.CharMatcher;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The claim {@code name} among an ID token's {@code claims}, which lists the user's groups. */
+record GroupsClaim(Map<String, ?> claims, String name) {
+  private static final CharMatcher SEPARATORS =
+      CharMatcher.anyOf(",;|[").or(CharMatcher.whitespace());
+
+  /** Returns all groups of the user, or empty if the token does not state them unambiguously. */
+  Optional<Set<String>> readGroups(Set<String> mirroredGroups) {
+    // Entra ID sends one of these in place of a long list.
+    if (claims.containsKey("hasgroups")
+        || (claims.get("_claim_names") instanceof Map<?, ?> distributedClaims
+            && distributedClaims.containsKey(name))) {
+      return Optional.empty();
+    }
+    return switch (claims.get(name)) {
+      // Most providers omit an empty list.
+      case null -> Optional.of(Set.of());
+      // AD FS sends a single group as a string. Other providers join several groups into one.
+      case String group when mirroredGroups.contains(group) || SEPARATORS.matchesNoneOf(group) ->
+          Optional.of(Set.of(group));
+      case List<?> groups when groups.stream().allMatch(String.class::isInstance) ->
+          Optional.of(groups.stream().map(String.class::cast).collect(Collectors.toSet()));
+      default -> Optional.empty();
+    };
+  }
+}
