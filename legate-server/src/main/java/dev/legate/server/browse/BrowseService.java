@@ -57,16 +57,25 @@ public final class BrowseService {
     return id == null ? Optional.empty() : findCommit(repository, id);
   }
 
-  /** Splits a URL suffix such as {@code feature/login/src/Main.java} into a revision and a path. */
+  /**
+   * Splits a URL suffix such as {@code feature/login/src/Main.java} into a revision and a path. A
+   * tag {@code x} and a branch {@code x/y} allow two splits; the first whose path exists is chosen,
+   * or else the last.
+   */
   public Optional<RevisionPath> resolveRevisionPath(Repository repository, String revisionAndPath)
       throws IOException {
     String text = revisionAndPath.endsWith("/") ? revisionAndPath : revisionAndPath + "/";
+    List<RevisionPath> splits = new ArrayList<>();
     for (int end = text.indexOf('/'); end >= 0; end = text.indexOf('/', end + 1)) {
       String revision = text.substring(0, end);
-      Optional<CommitInfo> commit = resolveCommit(repository, revision);
-      if (commit.isPresent()) {
-        String path = text.substring(Math.min(end + 1, text.length() - 1), text.length() - 1);
-        return Optional.of(new RevisionPath(revision, commit.get(), path));
+      String path = text.substring(Math.min(end + 1, text.length() - 1), text.length() - 1);
+      resolveCommit(repository, revision)
+          .ifPresent(commit -> splits.add(new RevisionPath(revision, commit, path)));
+    }
+    for (RevisionPath split : splits) {
+      if (split.equals(splits.getLast())
+          || findEntry(repository, split.commit(), split.path()).isPresent()) {
+        return Optional.of(split);
       }
     }
     return Optional.empty();

@@ -15,6 +15,7 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.review.CommitReviews;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.StatusService;
@@ -22,6 +23,8 @@ import dev.legate.storage.LegateRepository;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +46,9 @@ public final class StatusRoutes {
 
   public void register(Routes routes) {
     renderers.addQuery(routes, REPOSITORY + "/statuses/<ref>", StatusRoutes::listStatuses);
-    renderers.addQuery(routes, REPOSITORY + "/commits/<ref>/statuses", StatusRoutes::listStatuses);
-    renderers.addQuery(
-        routes, REPOSITORY + "/commits/<ref>/status", StatusRoutes::getCombinedStatus);
-    renderers.addQuery(routes, REPOSITORY + "/commits/<ref>/pulls", StatusRoutes::listPulls);
+    addCommitQuery(routes, "/statuses", StatusRoutes::listStatuses);
+    addCommitQuery(routes, "/status", StatusRoutes::getCombinedStatus);
+    addCommitQuery(routes, "/pulls", StatusRoutes::listPulls);
     routes.post(REPOSITORY + "/statuses/{ref}", PullRequests.WRITER, this::createStatus);
   }
 
@@ -64,6 +66,24 @@ public final class StatusRoutes {
         .put("created_at", ReviewLinks.formatTime(status.getCreated()))
         .put("updated_at", ReviewLinks.formatTime(status.getCreated()))
         .set("creator", creator);
+  }
+
+  /** The path of the statuses of x is also that of the commit of a branch x/statuses. */
+  private void addCommitQuery(Routes routes, String suffix, PullRenderers.Responder responder) {
+    renderers.addQuery(
+        routes,
+        REPOSITORY + "/commits/<ref>" + suffix,
+        (request, context) -> {
+          Optional<ObjectId> branchTip =
+              context.snapshot().findBranchTip(request.pathParam("ref") + suffix);
+          if (branchTip.isPresent() && findCommitId(request, context.snapshot()).isEmpty()) {
+            request
+                .http()
+                .redirect(context.links().getApiUrl() + "/commits/" + branchTip.get().name());
+          } else {
+            responder.respond(request, context);
+          }
+        });
   }
 
   private void createStatus(RequestContext request) {
@@ -127,23 +147,28 @@ public final class StatusRoutes {
   }
 
   private static void listPulls(RequestContext request, RenderContext context) throws IOException {
+    ObjectId commitId = ObjectId.fromString(resolveCommitId(request, context.snapshot()));
     request.respondPage(
-        context.reviews().listByHead(resolveCommitId(request, context.snapshot())),
-        new PullJson(context)::renderSummary);
+        CommitReviews.listNumbers(context.snapshot(), commitId),
+        number -> new PullJson(context).renderSummary(context.reviews().getReview(number)));
   }
 
   private static String resolveCommitId(RequestContext request, ReviewSnapshot snapshot)
       throws IOException {
-    String ref = request.pathParam("ref");
+    return findCommitId(request, snapshot)
+        .orElseThrow(() -> HttpError.notFound("No commit found for " + request.pathParam("ref")));
+  }
+
+  private static Optional<String> findCommitId(RequestContext request, ReviewSnapshot snapshot)
+      throws IOException {
     try (Repository repository =
         new LegateRepository(
             snapshot.objects(),
             snapshot.project(),
             request.access().project().getDefaultBranch())) {
       return new BrowseService()
-          .resolveCommit(repository, ref)
-          .map(commit -> commit.id().name())
-          .orElseThrow(() -> HttpError.notFound("No commit found for " + ref));
+          .resolveCommit(repository, request.pathParam("ref"))
+          .map(commit -> commit.id().name());
     }
   }
 }

@@ -92,7 +92,10 @@ final class BranchRoutes {
   void register(Routes routes, RepositoryRequest.Opener opener) {
     String branch = PATH + "/branches/<branch>";
     routes.get(PATH + "/branches", READ, opener.wrap(BranchRoutes::listBranches));
-    routes.get(branch, READ, opener.wrap(BranchRoutes::getBranch));
+    routes.get(
+        branch,
+        READ,
+        opener.wrap(request -> getBranch(request, request.context().pathParam("branch"))));
     routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
     routes.put(branch + "/protection", ADMIN, this::putProtection);
     routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
@@ -110,8 +113,7 @@ final class BranchRoutes {
     request.context().respondPage(branches, ref -> renderBranch(request, ref));
   }
 
-  private static void getBranch(RepositoryRequest request) throws IOException {
-    String name = request.context().pathParam("branch");
+  private static void getBranch(RepositoryRequest request, String name) throws IOException {
     RefState ref =
         request
             .view()
@@ -128,8 +130,13 @@ final class BranchRoutes {
     request.context().respond(json);
   }
 
-  private static void getProtection(RepositoryRequest request) {
+  private static void getProtection(RepositoryRequest request) throws IOException {
     String name = request.context().pathParam("branch");
+    // This is also the path of the branch x/protection, which cannot coexist with x.
+    if (request.view().refs().find(RefNames.BRANCH_PREFIX + name + "/protection").isPresent()) {
+      getBranch(request, name + "/protection");
+      return;
+    }
     List<ProtectionRule> rules = request.view().listProtectionRules(RefNames.BRANCH_PREFIX + name);
     if (rules.isEmpty()) {
       throw HttpError.notFound("Branch not protected");

@@ -125,7 +125,7 @@ final class CommitRoutes {
   private static Comparison readComparison(RepositoryRequest request, ObjectId base, ObjectId head)
       throws IOException {
     RequestContext context = request.context();
-    if (context.queryParam("page").isEmpty() && context.queryParam("per_page").isEmpty()) {
+    if (!request.isPaged()) {
       return request.browser().compareCommits(request.repository(), base, head);
     }
     PageRequest page = context.page();

@@ -5,7 +5,6 @@ import static dev.legate.server.catalog.GitHubJson.formatNodeId;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static dev.legate.server.repository.RepositoryRequest.WRITE;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.proto.ObjectPayload;
@@ -19,17 +18,16 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevTag;
 import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.util.RawParseUtils;
 import org.jspecify.annotations.Nullable;
 
 /** REST routes that read and write refs and tags. */
@@ -63,7 +61,7 @@ final class RefRoutes {
   }
 
   /** The older route, which Jenkins uses, lists the refs below a name that is not itself a ref. */
-  private static void getRefOrList(RepositoryRequest request) {
+  private static void getRefOrList(RepositoryRequest request) throws IOException {
     String name = getName(request);
     RefView refs = request.view().refs();
     if (refs.find(name).isPresent() || refs.list(name + "/").isEmpty()) {
@@ -73,12 +71,18 @@ final class RefRoutes {
     }
   }
 
-  private static void listRefs(RepositoryRequest request, String prefix) {
-    request
-        .context()
-        .respondPage(
-            request.view().refs().list(prefix),
-            ref -> renderRef(request, ref.getName(), ref.getObjectId()));
+  /** As on GitHub, refs are paged only on request. */
+  private static void listRefs(RepositoryRequest request, String prefix) throws IOException {
+    List<RefState> refs = request.view().refs().list(prefix);
+    Function<RefState, ObjectNode> toJson =
+        ref -> renderRef(request, ref.getName(), ref.getObjectId());
+    if (request.isPaged()) {
+      request.context().respondPage(refs, toJson);
+      return;
+    }
+    Json.MAPPER.writeValue(
+        request.context().http().contentType("application/json; charset=utf-8").outputStream(),
+        refs.stream().map(toJson).iterator());
   }
 
   private void createRef(RepositoryRequest request) throws IOException {
@@ -131,9 +135,7 @@ final class RefRoutes {
     }
     try (RevWalk walk = new RevWalk(request.repository())) {
       RevTag tag = walk.parseTag(ObjectId.fromString(sha));
-      PersonIdent tagger =
-          requireNonNullElse(
-              tag.getTaggerIdent(), new PersonIdent("", "", Instant.EPOCH, ZoneOffset.UTC));
+      byte[] raw = tag.getRawBuffer();
       ObjectNode json =
           Json.object()
               .put("sha", tag.name())
@@ -144,8 +146,7 @@ final class RefRoutes {
       json.set(
           "tagger",
           CommitJson.renderSignature(
-              new CommitInfo.Signature(
-                  tagger.getName(), tagger.getEmailAddress(), tagger.getWhenAsInstant())));
+              CommitInfo.Signature.parse(raw, RawParseUtils.tagger(raw, 0))));
       request.context().respond(json.set("object", renderObject(request, tag.getObject().name())));
     }
   }

@@ -93,6 +93,10 @@ record RepositoryRequest(
     }
   }
 
+  boolean isPaged() {
+    return context.queryParam("page").isPresent() || context.queryParam("per_page").isPresent();
+  }
+
   /** Returns whether the client asks for one of GitHub's media types, such as {@code diff}. */
   boolean acceptsMediaType(String format) {
     return nullToEmpty(context.http().header("Accept")).contains("." + format);

@@ -1,6 +1,7 @@
 package dev.legate.server.review;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -20,6 +21,8 @@ import org.eclipse.jgit.lib.ObjectReader;
 
 /** Turns a pushed ref and its options into a {@link ReviewUpload}, and results into Git output. */
 public final class ReviewUploads {
+  private static final CharMatcher SUFFIX_SEPARATORS = CharMatcher.anyOf("/%");
+
   private final Federation federation;
   private final ReviewUsers users;
 
@@ -84,12 +87,14 @@ public final class ReviewUploads {
       UploadOptions options,
       List<String> pushOptions)
       throws IOException {
+    String destination =
+        RefNames.BRANCH_PREFIX
+            + RefNames.shortenBranch(refName.substring(RefNames.UPLOAD_PREFIX.length()));
+    RefState target = findTarget(view, destination);
     List<String> parts =
-        Splitter.on('%').limit(2).splitToList(refName.substring(RefNames.UPLOAD_PREFIX.length()));
-    String targetAndTopic = RefNames.BRANCH_PREFIX + RefNames.shortenBranch(parts.getFirst());
-    RefState target = findTarget(view, targetAndTopic);
-    if (!target.getName().equals(targetAndTopic)) {
-      options.setTopic(targetAndTopic.substring(target.getName().length() + 1));
+        Splitter.on('%').limit(2).splitToList(destination.substring(target.getName().length()));
+    if (!parts.getFirst().isEmpty()) {
+      options.setTopic(parts.getFirst().substring("/".length()));
     }
     if (parts.size() > 1) {
       options.parseRefSuffix(parts.getLast());
@@ -112,16 +117,20 @@ public final class ReviewUploads {
         .build();
   }
 
-  /** At most one prefix of {@code targetAndTopic} is a branch, because x and x/y cannot coexist. */
-  private static RefState findTarget(ProjectView view, String targetAndTopic) {
-    return RefNames.listSelfAndAncestors(targetAndTopic).stream()
-        .flatMap(name -> view.refs().find(name).stream())
-        .findFirst()
-        .orElseThrow(() ->
-            new RefusedException(
-                Code.INVALID,
-                "the target branch %s does not exist"
-                    .formatted(RefNames.shortenBranch(targetAndTopic))));
+  /** Returns the longest branch in {@code BRANCH[/TOPIC][%OPTIONS]}. Its name may have / and %. */
+  private static RefState findTarget(ProjectView view, String destination) {
+    for (int end = destination.length(); end > RefNames.BRANCH_PREFIX.length(); end--) {
+      if (end == destination.length() || SUFFIX_SEPARATORS.matches(destination.charAt(end))) {
+        Optional<RefState> branch = view.refs().find(destination.substring(0, end));
+        if (branch.isPresent()) {
+          return branch.get();
+        }
+      }
+    }
+    throw new RefusedException(
+        Code.INVALID,
+        "the target branch %s does not exist"
+            .formatted(RefNames.shortenBranch(destination).replaceFirst("%[^%]+$", "")));
   }
 
   private static String describeOutcome(ReviewResult result) {

@@ -52,6 +52,18 @@ class BrowseServiceTest {
   }
 
   @Test
+  void distinguishesTagFromBranchBelowItsName() throws IOException {
+    repository.setRef("refs/tags/feature", first);
+
+    assertThat(browse.resolveRevisionPath(repository, "feature/login/src/a"))
+        .map(RevisionPath::revision)
+        .contains("feature/login");
+    assertThat(browse.resolveRevisionPath(repository, "feature/src/a"))
+        .map(RevisionPath::revision)
+        .contains("feature");
+  }
+
+  @Test
   void readsTextWithoutByteOrderMarkOrCarriageReturns() throws IOException {
     CommitInfo commit =
         browse.resolveCommit(repository, third.name().substring(0, 8)).orElseThrow();

@@ -1,0 +1,139 @@
+package dev.legate.server.review;
+
+import com.google.common.collect.Lists;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.browse.CommitInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Finds the reviews that contain a commit, and the one whose merge created it. */
+public final class CommitReviews {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** How far a committer's clock may be ahead of the sites' clocks. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(7);
+
+  private final ReviewSnapshot snapshot;
+  private final RevWalk walk;
+  private final RevCommit commit;
+  private final Deadline deadline = Deadline.after(TIMEOUT);
+  private final Map<String, Optional<String>> firstTipsByRef = new HashMap<>();
+
+  private CommitReviews(ReviewSnapshot snapshot, RevWalk walk, RevCommit commit) {
+    this.snapshot = snapshot;
+    this.walk = walk;
+    this.commit = commit;
+  }
+
+  /** Returns the review numbers in ascending order. */
+  public static List<Integer> listNumbers(ReviewSnapshot snapshot, ObjectId commitId)
+      throws IOException {
+    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+      RevCommit commit = walk.parseCommit(commitId);
+      walk.setRetainBody(false);
+      return new CommitReviews(snapshot, walk, commit).searchReviews();
+    }
+  }
+
+  private List<Integer> searchReviews() throws IOException {
+    ReviewView reviews = snapshot.reviews();
+    Set<Integer> numbers =
+        new TreeSet<>(Lists.transform(reviews.listByHead(commit.name()), Review::getNumber));
+    for (int number : listCandidateNumbers()) {
+      if (deadline.isExpired()) {
+        throw new RefusedException(
+            Code.INVALID,
+            "the search for the reviews of %s exceeded its timeout of %d s"
+                .formatted(commit.name(), TIMEOUT.toSeconds()));
+      }
+      if (isAssociated(reviews.getReview(number))) {
+        numbers.add(number);
+      }
+    }
+    return List.copyOf(numbers);
+  }
+
+  /** Returns the reviews that have changed since the commit was made. */
+  private List<Integer> listCandidateNumbers() {
+    ReviewView reviews = snapshot.reviews();
+    Instant commitTime = CommitInfo.from(commit).committer().time();
+    long minUpdateMillis =
+        commitTime.isAfter(Instant.now()) ? 0 : commitTime.minus(MAX_CLOCK_SKEW).toEpochMilli();
+    List<Integer> numbers = new ArrayList<>();
+    reviews.scanByUpdateTime(
+        ScanOrder.DESCENDING,
+        review ->
+            reviews.getActivity(review.getNumber()).getUpdatedAtMillis() >= minUpdateMillis
+                && numbers.add(review.getNumber()));
+    return numbers;
+  }
+
+  private boolean isAssociated(Review review) throws IOException {
+    String targetRef = Reviews.getTargetRef(review);
+    if (!firstTipsByRef.containsKey(targetRef)) {
+      firstTipsByRef.put(targetRef, findFirstTipWithCommit(targetRef));
+    }
+    Optional<String> firstTip = firstTipsByRef.getOrDefault(targetRef, Optional.empty());
+    return firstTip.isPresent()
+        ? firstTip.get().equals(review.getMergeCommitId())
+        : !Reviews.isSingleCommit(review)
+            && RevisionRanges.listCommits(snapshot.reader(), review.getCurrentRevision())
+                .contains(commit);
+  }
+
+  /**
+   * Searches the ref's history exponentially from its end, so a recent commit needs short walks.
+   */
+  private Optional<String> findFirstTipWithCommit(String ref) throws IOException {
+    long version = snapshot.project().refs().getState(ref).getVersion();
+    if (!hasCommit(ref, version)) {
+      return Optional.empty();
+    }
+    long step = 1;
+    while (step > 0) {
+      if (hasCommit(ref, version - step)) {
+        version -= step;
+        step *= 2;
+      } else {
+        step /= 2;
+      }
+    }
+    return findTip(ref, version);
+  }
+
+  private boolean hasCommit(String ref, long version) throws IOException {
+    Optional<String> tip = version > 0 ? findTip(ref, version) : Optional.empty();
+    try {
+      return tip.isPresent()
+          && walk.isMergedInto(commit, walk.parseCommit(ObjectId.fromString(tip.get())));
+    } catch (MissingObjectException _) {
+      // The tip was overwritten and pruned.
+      return false;
+    }
+  }
+
+  /** Returns the tip after the update {@code version}, or before it if that is a deletion. */
+  private Optional<String> findTip(String ref, long version) {
+    return snapshot.project().refs().listHistory(ref, version, 1).stream()
+        .map(entry -> entry.getNewId().isEmpty() ? entry.getOldId() : entry.getNewId())
+        .findFirst();
+  }
+}
