@@ -71,6 +71,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found a corrupt file, or cannot repack."
+      - alert: LegateInternalError
+        expr: increase(legate_cluster_internal_errors_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A write failed because of a defect in Legate at {{ $labels.site }}."
       - alert: LegateServerErrors
         expr: |
           sum by (site) (rate(legate_http_requests_seconds_count{status=~"500|504"}[5m]))

@@ -9,6 +9,7 @@ import dev.legate.cli.local.LocalCommand;
 import dev.legate.cli.review.ReviewCommand;
 import dev.legate.cli.site.LeaseCommand;
 import dev.legate.cli.site.SiteCommand;
+import dev.legate.core.RefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -87,6 +88,7 @@ public final class LegateCommand {
     String message =
         switch (exception) {
           case CommandException e -> e.getMessage();
+          case RefusedException e -> e.getMessage();
           case UncheckedIOException e -> String.valueOf(e.getCause());
           case IOException e -> e.toString();
           default -> throw exception;

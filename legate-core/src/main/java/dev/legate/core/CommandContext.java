@@ -39,7 +39,7 @@ public final class CommandContext {
     this.result = CommandResult.newBuilder().setSite(site);
     this.record =
         ProjectRecord.newBuilder()
-            .setFormatVersion(FormatVersion.of(command))
+            .setFormatVersion(command.getFormatVersion())
             .setProjectId(command.getProjectId())
             .setOrigin(site)
             .setSequence(head.getSequence() + 1)
@@ -84,11 +84,6 @@ public final class CommandContext {
 
   public long timeMillis() {
     return record.getTimeMillis();
-  }
-
-  /** A rule that was added in a later format version must not apply to this command. */
-  public int formatVersion() {
-    return record.getFormatVersion();
   }
 
   public long logicalTime() {

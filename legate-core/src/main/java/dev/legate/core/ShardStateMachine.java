@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
@@ -22,9 +23,9 @@ import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordReceiver;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -52,18 +53,16 @@ public final class ShardStateMachine {
       return outcome;
     } catch (RefusedException e) {
       return refuse(e);
-    } catch (InvariantViolationException
-        | IllegalArgumentException
-        | IllegalStateException
-        | IndexOutOfBoundsException
-        | NoSuchElementException
-        | NullPointerException
-        | ArithmeticException e) {
-      // These recur on every node and every replay. Propagating one would stop the whole shard.
-      if (command.hasApplyRecord()) {
-        return stopStream(buffer, command, String.valueOf(e.getMessage()), false);
-      }
-      return refuse(new RefusedException(Code.INVALID, "internal error: " + e));
+    } catch (UncheckedIOException e) {
+      // This node's storage has failed, and other nodes may evaluate the command differently.
+      throw e;
+    } catch (RuntimeException e) {
+      // A defect recurs on every node and every replay. Propagating it would stop the whole shard.
+      Outcome refusal =
+          command.hasApplyRecord()
+              ? stopStream(buffer, command, requireNonNullElse(e.getMessage(), e.toString()), false)
+              : refuse(new RefusedException(Code.INTERNAL_ERROR, "internal error: " + e));
+      return refusal.withDefect(e);
     }
   }
 
@@ -127,7 +126,7 @@ public final class ShardStateMachine {
     if (receiver.isDuplicate()) {
       return accept(List.of(), false);
     }
-    receiver.requireApplicable(FormatVersion.of(command));
+    receiver.requireApplicable();
     requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
     ProjectRecord record = receiver.record();
     Command.Builder response =

@@ -121,17 +121,14 @@ public final class NodeStore implements AutoCloseable {
 
   private static void requireKnownFormat(Database database, Path root) throws IOException {
     byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
-    if (stored == null || Ints.fromByteArray(stored) < FormatVersion.CURRENT) {
-      try (DatabaseBatch batch = database.newBatch()) {
-        batch
-            .newWriter(Keyspace.NODE)
-            .put(FORMAT_VERSION_KEY, Ints.toByteArray(FormatVersion.CURRENT));
-        batch.write();
-      }
-    } else if (Ints.fromByteArray(stored) > FormatVersion.CURRENT) {
-      throw new IOException(
-          "%s has format version %d, and this release reads up to version %d; upgrade Legate"
-              .formatted(root, Ints.fromByteArray(stored), FormatVersion.CURRENT));
+    if (stored != null) {
+      FormatVersion.requireReadable(root.toString(), Ints.fromByteArray(stored));
+    }
+    try (DatabaseBatch batch = database.newBatch()) {
+      batch
+          .newWriter(Keyspace.NODE)
+          .put(FORMAT_VERSION_KEY, Ints.toByteArray(FormatVersion.CURRENT));
+      batch.write();
     }
     database.sync();
   }

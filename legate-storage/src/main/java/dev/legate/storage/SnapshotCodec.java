@@ -63,10 +63,7 @@ final class SnapshotCodec {
   static LogPosition read(InputStream source, ShardStore shard, ShardKeyspaces target)
       throws IOException {
     var input = new BufferedInputStream(source, BUFFER_BYTES);
-    int formatVersion = readFrame(input).getFormatVersion();
-    if (formatVersion < 1 || formatVersion > FormatVersion.CURRENT) {
-      throw new IOException("Unsupported snapshot: formatVersion=" + formatVersion);
-    }
+    FormatVersion.requireReadable("The snapshot", readFrame(input).getFormatVersion());
     try (DatabaseBatch batch = shard.getResources().database().newBatch()) {
       while (true) {
         SnapshotFrame frame = readFrame(input);

@@ -6,9 +6,12 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.admin.BackupArchive;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.core.ProjectView;
+import dev.legate.core.site.Membership;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
@@ -100,6 +103,14 @@ public final class BackupCommand {
             .printf(
                 "Restored shards %s on %s as of %s.%n",
                 shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
+        ProjectView catalog =
+            new ProjectView(
+                store.openShard(SiteCluster.METADATA_SHARD_ID).reader(),
+                config.site(),
+                ProjectView.CATALOG_ID);
+        // Checked last, because the restored data can still be read and exported.
+        Membership.requireUsableIncarnation(
+            config.site(), LocalSite.readIncarnation(catalog, config.site()) + 1);
       }
       if (config.federation().sites().size() <= 1) {
         requireNonNull(spec)

@@ -34,11 +34,7 @@ public final class BackupArchive implements Closeable {
       verifyChecksum(entry);
     }
     manifest = BackupManifest.parseFrom(zip.getInputStream(manifestEntry));
-    if (manifest.getFormatVersion() > FormatVersion.CURRENT) {
-      throw new ZipException(
-          "its format version is %d, and this release reads up to version %d"
-              .formatted(manifest.getFormatVersion(), FormatVersion.CURRENT));
-    }
+    FormatVersion.requireReadable("The backup", manifest.getFormatVersion());
   }
 
   /** Opens the archive and verifies the checksums of all its content. */

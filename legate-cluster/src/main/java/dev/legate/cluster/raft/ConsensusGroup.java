@@ -40,7 +40,7 @@ public interface ConsensusGroup extends AutoCloseable {
   /** Returns what this member is waiting for before it votes, or empty once it has recovered. */
   Optional<String> describeRecovery();
 
-  /** Returns whether the leader has purged entries that this member lacks. */
+  /** Returns whether the log cannot bring this member up to date. */
   boolean needsSnapshot();
 
   /** Returns why this member has stopped working. It must then be closed and opened again. */

@@ -8,6 +8,9 @@ import java.io.IOException;
 public interface LogApplier {
   LogPosition getAppliedPosition();
 
+  /** Returns whether an earlier release proposed the entry with {@code content}. */
+  boolean hasEarlierFormat(ByteString content);
+
   /**
    * Applies the next committed entry and returns its result. An exception stops the member.
    *

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One request on the Raft port. The frame is the format version, the operation, the group ID, a
- * length and content.
+ * One request on the Raft port. The frame is the negated format version, the operation, the group
+ * ID, a length and content.
  */
 record PeerRequest(Operation operation, int groupId, ByteString content) {
   /** The codes are part of the wire format. */
@@ -54,8 +54,7 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
   }
 
   static PeerRequest readFrom(DataInputStream input) throws IOException {
-    // The version is negated, because a frame of version 1 starts with its positive operation code.
-    int formatVersion = Math.max(1, -input.readByte());
+    int formatVersion = -input.readByte();
     if (formatVersion != FormatVersion.CURRENT) {
       String message =
           "Refusing a node with format version %d, because this node has version %d; upgrade all nodes of the site"

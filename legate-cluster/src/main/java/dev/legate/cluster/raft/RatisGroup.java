@@ -81,10 +81,14 @@ final class RatisGroup implements ConsensusGroup {
     directory = consensus.getDirectory(groupId);
     lineage = directory.readLineage();
     ratisGroupId = RaftGroupId.valueOf(directory.getUuid(lineage));
-    guard = new RecoveryGuard(consensus.nodeName(), directory.readLostMembers());
+    guard =
+        new RecoveryGuard(
+            consensus.nodeName(),
+            directory.readLostMembers(),
+            applier.getAppliedPosition().index());
     LogSegments segments = directory.prepareLog(applier.getAppliedPosition());
     hadHistory = directory.hasHistory();
-    stateMachine = new RatisStateMachine(applier, segments);
+    stateMachine = new RatisStateMachine(applier, segments, guard::getInheritedIndex);
     endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine);
     server =
         RaftServer.newBuilder()
@@ -165,6 +169,7 @@ final class RatisGroup implements ConsensusGroup {
         .setHasHistory(hadHistory || recovered)
         .setTermKnown(termFloor.isPresent())
         .setRecovered(recovered)
+        .setInheritedIndex(guard.getInheritedIndex())
         .setTerm(latestTerm)
         .setLeader(findLeader().orElse(""))
         .setLeading(
@@ -274,7 +279,8 @@ final class RatisGroup implements ConsensusGroup {
 
   @Override
   public boolean needsSnapshot() {
-    return endpoint.isSnapshotRequired();
+    return endpoint.isSnapshotRequired()
+        || findFailure().filter(SnapshotRequiredException.class::isInstance).isPresent();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -33,15 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class RatisStateMachine extends BaseStateMachine {
   private final LogApplier applier;
   private final LogSegments segments;
+  private final LongSupplier inheritedIndex;
   private final @Nullable SnapshotInfo initialState;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile RaftServer.@Nullable Division division;
   private volatile Optional<Path> syncedSegment = Optional.empty();
   private volatile OptionalLong unsyncedTruncationIndex = OptionalLong.empty();
 
-  RatisStateMachine(LogApplier applier, LogSegments segments) {
+  RatisStateMachine(LogApplier applier, LogSegments segments, LongSupplier inheritedIndex) {
     this.applier = applier;
     this.segments = segments;
+    this.inheritedIndex = inheritedIndex;
     LogPosition applied = applier.getAppliedPosition();
     if (applied.equals(LogPosition.NONE)) {
       initialState = null;
@@ -151,6 +154,10 @@ final class RatisStateMachine extends BaseStateMachine {
       return Optional.empty();
     }
     try {
+      // This release lacks the rules by which another member may have evaluated the entry.
+      if (position.index() <= inheritedIndex.getAsLong() && applier.hasEarlierFormat(content)) {
+        throw new SnapshotRequiredException("An earlier release has applied " + position, null);
+      }
       ByteString result = applier.apply(position, content);
       setLastAppliedTermIndex(TermIndex.valueOf(position.term(), position.index()));
       return Optional.of(result);

@@ -30,14 +30,18 @@ final class RecoveryGuard {
   private final Set<String> lostMembers;
   private volatile @Nullable Floor floor;
   private volatile boolean recovered;
+  private volatile long inheritedIndex;
   private volatile String waitReason = "comparing logs with the other members";
 
   /**
    * Creates a guard that does not wait for {@code lostMembers}, which an operator declared lost.
+   *
+   * @param appliedIndex the last entry that this member applied before it started
    */
-  RecoveryGuard(String self, Set<String> lostMembers) {
+  RecoveryGuard(String self, Set<String> lostMembers, long appliedIndex) {
     this.self = self;
     this.lostMembers = lostMembers;
+    inheritedIndex = appliedIndex;
   }
 
   /**
@@ -75,6 +79,8 @@ final class RecoveryGuard {
     long term = statuses.values().stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
     LogPosition lastEntry =
         statuses.values().stream().map(Quorums::getLastEntry).max(Quorums.LOG_ORDER).orElseThrow();
+    inheritedIndex =
+        statuses.values().stream().mapToLong(MemberStatus::getInheritedIndex).max().orElseThrow();
     Floor previous = floor;
     // Each comparison suffices alone. A later one is lower if an uncommitted entry has vanished.
     floor =
@@ -109,6 +115,11 @@ final class RecoveryGuard {
 
   boolean permitsPreVote(LogPosition candidateLastEntry) {
     return recovered || reachesFloor(candidateLastEntry);
+  }
+
+  /** Covers all members once their logs have been compared, which precedes any append. */
+  long getInheritedIndex() {
+    return inheritedIndex;
   }
 
   boolean isRecovered() {

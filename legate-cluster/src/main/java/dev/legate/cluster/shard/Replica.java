@@ -69,7 +69,8 @@ final class Replica implements AutoCloseable {
             shardId,
             store,
             downloads::ensurePresent,
-            context.listeners()::notifyRecords);
+            context.listeners()::notifyRecords,
+            context.meters().counter("legate.cluster.internal.errors")::increment);
     compactor = new LogCompactor(store, applier, context.config().raftLogRetentionBytes());
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
     supervisor = new PeriodicTask("replica-" + shardId, Duration.ZERO, this::supervise);
@@ -188,8 +189,7 @@ final class Replica implements AutoCloseable {
 
   private void superviseGroup(ConsensusGroup current) throws IOException {
     Optional<Throwable> failure = current.findFailure();
-    if (current.needsSnapshot()
-        || failure.filter(ShardDownloads.FileGoneException.class::isInstance).isPresent()) {
+    if (current.needsSnapshot()) {
       closeGroup();
       rebuildFromSnapshot();
       return;

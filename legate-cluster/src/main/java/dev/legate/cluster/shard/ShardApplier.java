@@ -10,6 +10,8 @@ import dev.legate.cluster.proto.BatchResult;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.raft.LogApplier;
+import dev.legate.core.FormatVersion;
+import dev.legate.core.Messages;
 import dev.legate.core.Outcome;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.kv.WriteBuffer;
@@ -25,6 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies log entries to a shard's store, each in one atomic write. One thread applies at a time.
@@ -37,6 +41,8 @@ public final class ShardApplier implements LogApplier {
 
   private record Evaluation(Command command, Outcome outcome) {}
 
+  private static final Logger logger = LoggerFactory.getLogger(ShardApplier.class);
+
   /** Each retained log entry costs heap whatever its size. */
   private static final int MIN_COUNTED_ENTRY_BYTES = 1 << 10;
 
@@ -45,17 +51,24 @@ public final class ShardApplier implements LogApplier {
   private final ShardStateMachine stateMachine;
   private final FileProvider files;
   private final RecordListener listener;
+  private final Runnable defectListener;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition advanced = lock.newCondition();
   private final AtomicLong appliedBytes = new AtomicLong();
   private volatile LogPosition applied;
 
   public ShardApplier(
-      String site, int shardId, ShardStore store, FileProvider files, RecordListener listener) {
+      String site,
+      int shardId,
+      ShardStore store,
+      FileProvider files,
+      RecordListener listener,
+      Runnable defectListener) {
     this.shardId = shardId;
     this.store = store;
     this.files = files;
     this.listener = listener;
+    this.defectListener = defectListener;
     stateMachine = new ShardStateMachine(site, shardId);
     applied = store.getAppliedPosition();
   }
@@ -69,6 +82,12 @@ public final class ShardApplier implements LogApplier {
   @Override
   public LogPosition getAppliedPosition() {
     return applied;
+  }
+
+  @Override
+  public boolean hasEarlierFormat(ByteString content) {
+    return Messages.parse(CommandBatch.parser(), content).getCommandsList().stream()
+        .anyMatch(command -> command.getFormatVersion() < FormatVersion.CURRENT);
   }
 
   @Override
@@ -150,10 +169,21 @@ public final class ShardApplier implements LogApplier {
     BatchResult.Builder result = BatchResult.newBuilder();
     for (Command command : batch.getCommandsList()) {
       Outcome outcome = stateMachine.apply(buffer, command);
+      outcome.defect().ifPresent(defect -> reportDefect(command, defect));
       evaluations.add(new Evaluation(command, outcome));
       result.addResults(outcome.result());
     }
     return result.build();
+  }
+
+  private void reportDefect(Command command, RuntimeException defect) {
+    logger.error(
+        "Shard {}: internal error in the command {} of project {}",
+        shardId,
+        command.getKindCase(),
+        command.getProjectId(),
+        defect);
+    defectListener.run();
   }
 
   private void publishPosition(LogPosition position) {

@@ -6,6 +6,7 @@ import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ReadLogRequest;
 import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.raft.SnapshotRequiredException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
@@ -24,19 +25,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** Fetches what a replica lacks from the other nodes of its shard. */
 final class ShardDownloads implements AutoCloseable {
-  /** The leader has repacked or dropped a file, so only a snapshot can supply its objects. */
-  static final class FileGoneException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    FileGoneException(StoredFile file, @Nullable Throwable cause) {
-      super("No node has the file " + file.getSha256(), cause);
-    }
-  }
-
   private final int shardId;
   private final NodeContext context;
   private final ShardStore store;
@@ -153,7 +144,10 @@ final class ShardDownloads implements AutoCloseable {
       }
     }
     if (!files.has(file)) {
-      throw goneAtLeader || failure == null ? new FileGoneException(file, failure) : failure;
+      // Once the leader has repacked or dropped a file, only a snapshot can supply its objects.
+      throw goneAtLeader || failure == null
+          ? new SnapshotRequiredException("No node has the file " + file.getSha256(), failure)
+          : failure;
     }
   }
 }

@@ -169,7 +169,12 @@ public final class TransferService {
             .findGroup()
             .orElseThrow(
                 () -> new RefusedException(Refusal.Code.UNAVAILABLE, "the source has no open log"))
-            .readEntriesAfter(new LogPosition(request.getTerm(), request.getIndex()));
+            .readEntriesAfter(new LogPosition(request.getTerm(), request.getIndex()))
+            // The reader lacks the rules by which an earlier release evaluated its entries.
+            .filter(found ->
+                found.stream()
+                    .map(CommittedEntry::getContent)
+                    .noneMatch(replica.applier()::hasEarlierFormat));
     return ReadLogResponse.newBuilder()
         .addAllEntries(entries.orElse(List.of()))
         .setSnapshotRequired(entries.isEmpty())

@@ -54,12 +54,12 @@ class PeerTransportTest {
   }
 
   @Test
-  void rejectsFrameOfFormatVersion1() {
-    byte[] statusRequest = {5, 0, 0, 0, 1, 0, 0, 0, 0};
+  void rejectsFrameOfAnotherFormatVersion() {
+    byte[] statusRequest = {-3, 5, 0, 0, 0, 1, 0, 0, 0, 0};
 
     assertThatThrownBy(() ->
             PeerRequest.readFrom(new DataInputStream(new ByteArrayInputStream(statusRequest))))
-        .hasMessageContaining("format version 1");
+        .hasMessageContaining("format version 3");
   }
 
   @Test

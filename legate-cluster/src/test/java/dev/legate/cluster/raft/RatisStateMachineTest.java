@@ -17,7 +17,7 @@ class RatisStateMachineTest {
   void syncsDirectoryUntilTruncatedEntryIsReplaced(@TempDir Path parent) throws IOException {
     Path directory = Files.createDirectory(parent.resolve("log"));
     RatisStateMachine stateMachine =
-        new RatisStateMachine(new EmptyApplier(), new LogSegments(directory, () -> {}));
+        new RatisStateMachine(new EmptyApplier(), new LogSegments(directory, () -> {}), () -> 0);
 
     // A sync is observable as a failure while the directory is missing.
     stateMachine.truncate(5).join();
@@ -35,10 +35,28 @@ class RatisStateMachineTest {
     assertThat(stateMachine.findFailure()).isPresent();
   }
 
+  @Test
+  void evaluatesEntryOfEarlierFormatOnlyIfNoMemberHadAppliedIt(@TempDir Path directory) {
+    LogSegments segments = new LogSegments(directory, () -> {});
+    RatisStateMachine current = new RatisStateMachine(new EmptyApplier(), segments, () -> 6);
+    RatisStateMachine lagging = new RatisStateMachine(new EmptyApplier(), segments, () -> 7);
+
+    current.notifyTermIndexUpdated(1, 7);
+    lagging.notifyTermIndexUpdated(1, 7);
+
+    assertThat(current.findFailure()).isEmpty();
+    assertThat(lagging.findFailure()).containsInstanceOf(SnapshotRequiredException.class);
+  }
+
   private static final class EmptyApplier implements LogApplier {
     @Override
     public LogPosition getAppliedPosition() {
       return LogPosition.NONE;
+    }
+
+    @Override
+    public boolean hasEarlierFormat(ByteString content) {
+      return true;
     }
 
     @Override

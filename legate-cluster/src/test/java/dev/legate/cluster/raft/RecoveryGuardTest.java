@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecoveryGuardTest {
-  private final RecoveryGuard guard = new RecoveryGuard("b", Set.of());
+  private final RecoveryGuard guard = new RecoveryGuard("b", Set.of(), 10);
 
   @Test
   void permitsNothingUntilEveryOtherMemberHasAnswered() {
@@ -37,6 +37,16 @@ class RecoveryGuardTest {
     assertThat(guard.permitsVote(4, new LogPosition(3, 50))).isTrue();
     assertThat(guard.checkRecovered(new LogPosition(3, 49))).isFalse();
     assertThat(guard.checkRecovered(new LogPosition(3, 50))).isTrue();
+  }
+
+  @Test
+  void learnsHighestIndexThatAnyMemberAppliedBeforeItsStart() {
+    compareLogs(
+        createStatus("a", 3, 50).setInheritedIndex(40).setAppliedIndex(50),
+        createStatus("b", 1, 10).setInheritedIndex(10),
+        createStatus("c", 3, 50).setInheritedIndex(39));
+
+    assertThat(guard.getInheritedIndex()).isEqualTo(40);
   }
 
   @Test

@@ -87,9 +87,7 @@ final class AccountHandler {
           Code.CONFLICT, account.getLogin() + " is the last administrator of the installation");
     }
     if (!account.build().equals(previous)) {
-      if (transaction.context().formatVersion() >= 3) {
-        account.setUpdatedAtMillis(transaction.timeMillis());
-      }
+      account.setUpdatedAtMillis(transaction.timeMillis());
       putAccount(account);
     }
   }

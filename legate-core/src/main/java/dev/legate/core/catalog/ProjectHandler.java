@@ -42,9 +42,7 @@ final class ProjectHandler {
     Project.Builder project = previous.toBuilder();
     if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
       project.setOwnerId(update.getOwnerId());
-      if (transaction.context().formatVersion() >= 2) {
-        project.setTransferVersion(catalog.getVersion() + 1);
-      }
+      project.setTransferVersion(catalog.getVersion() + 1);
       removeTeamGrants(previous);
       grantAdminToActor(previous.getId(), update.getOwnerId());
     }

@@ -41,9 +41,7 @@ final class TeamHandler {
     if (update.hasExternalGroup()) {
       team.setExternalGroup(update.getExternalGroup());
     }
-    if (transaction.context().formatVersion() >= 3) {
-      team.setUpdatedAtMillis(transaction.timeMillis());
-    }
+    team.setUpdatedAtMillis(transaction.timeMillis());
     putTeam(team);
   }
 

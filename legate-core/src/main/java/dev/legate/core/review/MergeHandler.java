@@ -42,13 +42,11 @@ final class MergeHandler {
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getNewTargetId());
     writer.commit();
-    if (context.formatVersion() >= 2) {
-      BranchReviews.advance(
-          context,
-          review.getTargetBranch(),
-          merge.getNewTargetId(),
-          ReviewUpload.getDefaultInstance());
-    }
+    BranchReviews.advance(
+        context,
+        review.getTargetBranch(),
+        merge.getNewTargetId(),
+        ReviewUpload.getDefaultInstance());
     if (merge.getDeleteSourceBranch() && isSourceDeletable(view, review)) {
       Refs.update(context, Reviews.getSourceRef(review), Reviews.getHeadId(review), "");
       BranchReviews.detachAll(context, review.getSourceBranch());

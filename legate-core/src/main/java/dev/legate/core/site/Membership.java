@@ -65,7 +65,18 @@ public final class Membership {
   public static void adoptIncarnation(CommandContext context) {
     int incarnation = context.command().getIncarnation();
     if (incarnation > context.requireSite(context.site()).getIncarnation()) {
+      requireUsableIncarnation(context.site(), incarnation);
       emit(context, context.site(), SiteChange.newBuilder().setIncarnation(incarnation));
+    }
+  }
+
+  /** Refuses an incarnation for which no review numbers and IDs are left. */
+  public static void requireUsableIncarnation(String site, int incarnation) {
+    if (incarnation > ReviewNumbers.MAX_INCARNATION) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s cannot write after more than %d restores, because no unused review numbers and IDs are left; replace it as \"Too many restores\" in the runbook describes"
+              .formatted(site, ReviewNumbers.MAX_INCARNATION));
     }
   }
 

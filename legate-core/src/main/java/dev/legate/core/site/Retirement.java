@@ -70,9 +70,7 @@ public final class Retirement {
         String name = chooseRescueName(context.view(), record, change.getRef().getName());
         Refs.update(
             context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
-        if (context.formatVersion() >= 2) {
-          enqueueNotice(tables, context, record, change.getRef(), name);
-        }
+        enqueueNotice(tables, context, record, change.getRef(), name);
       } else if (change.hasReview()) {
         ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject()) {

@@ -3,6 +3,7 @@ package dev.legate.core.stream;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -49,7 +50,7 @@ public final class EarlyRecords {
       if (!RecordReceiver.isAuthorizedSender(view, sender, record)
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
-          || record.getFormatVersion() > context.formatVersion()) {
+          || record.getFormatVersion() > FormatVersion.CURRENT) {
         throw new RefusedException(
             Code.STREAM_GAP,
             "record %d of %s must arrive in its stream"

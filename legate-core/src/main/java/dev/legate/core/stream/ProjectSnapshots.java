@@ -4,7 +4,6 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -106,9 +105,7 @@ public final class ProjectSnapshots {
       return;
     }
     ReviewFeed.appendProject(tables);
-    if (FormatVersion.of(command) >= 3) {
-      ReviewStateMachine.indexAutoMerges(tables, site);
-    }
+    ReviewStateMachine.indexAutoMerges(tables, site);
     tables.put(
         LogView.STATE,
         Key.EMPTY,

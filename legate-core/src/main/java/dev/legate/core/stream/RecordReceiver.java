@@ -4,6 +4,7 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
@@ -64,13 +65,13 @@ public final class RecordReceiver {
   }
 
   /** Refuses a record that cannot be applied yet, and faults on one that never can. */
-  public void requireApplicable(int formatVersion) {
+  public void requireApplicable() {
     String origin = record.getOrigin();
-    if (record.getFormatVersion() > formatVersion) {
+    if (record.getFormatVersion() > FormatVersion.CURRENT) {
       throw new RefusedException(
           Code.UNAVAILABLE,
           "the record has format version %d; upgrade %s, which reads up to %d"
-              .formatted(record.getFormatVersion(), view.site(), formatVersion));
+              .formatted(record.getFormatVersion(), view.site(), FormatVersion.CURRENT));
     }
     checkInvariant(
         record.getProjectId() == view.projectId(),

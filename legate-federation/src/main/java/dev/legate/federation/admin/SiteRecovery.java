@@ -14,6 +14,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Membership;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.admin.DigestExchange.DigestPair;
@@ -58,7 +59,7 @@ public final class SiteRecovery {
   private final LocalSite site;
   private final SiteTransport transport;
   private final DigestExchange digests;
-  private volatile boolean recovering;
+  private volatile boolean readOnly;
 
   public SiteRecovery(
       LocalSite site, SiteTransport transport, DigestExchange digests, MeterRegistry meters) {
@@ -69,7 +70,7 @@ public final class SiteRecovery {
         ANNOUNCE_INCARNATION,
         SiteTransport.Callers.PEERS_OF_ANY_INCARNATION,
         (peer, _, incarnation) -> storePeerIncarnation(peer, incarnation.getValue()));
-    Gauge.builder("legate.site.recovering", () -> recovering ? 1 : 0).register(meters);
+    Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
   }
 
   public void start() {
@@ -87,6 +88,7 @@ public final class SiteRecovery {
     if (marker.equals(ADOPTED)) {
       return;
     }
+    Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
     ByteString newMarker =
         restoresSinceBackup
             .map(this::createCountMarker)
@@ -137,7 +139,8 @@ public final class SiteRecovery {
   }
 
   private void recoverIfRestored() {
-    recovering = site.isRecovering();
+    boolean recovering = site.isRecovering();
+    readOnly = recovering || site.getIncarnation(site.name()) > ReviewNumbers.MAX_INCARNATION;
     if (site.cluster().dataLossMarker().isPresent()) {
       announceDataLoss();
     }
@@ -155,6 +158,29 @@ public final class SiteRecovery {
     }
     List<Long> projectIds = digests.streamProjectIds(-1).boxed().toList();
     recoverProjects(listRequiredPeers(), projectIds);
+    boolean writable = incarnation <= ReviewNumbers.MAX_INCARNATION;
+    if (writable) {
+      adoptIncarnation(projectIds);
+    }
+    site.writeLocal(
+        CATALOG_ID,
+        LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setExpectedValue(ADOPTED));
+    if (writable) {
+      logger.info(
+          "Recovered {} projects; site {} accepts writes again",
+          projectIds.size() - 1,
+          site.name());
+    } else {
+      logger.error(
+          "Site {} has recovered, but stays read-only after {} restores", site.name(), incarnation);
+    }
+  }
+
+  /**
+   * A project that refuses adopts the incarnation with its next write, and {@code
+   * ProjectInitializer} repeats the retirements.
+   */
+  private void adoptIncarnation(List<Long> projectIds) {
     // Replaces a replica's number blocks with those that arrived among the recovered records.
     submitToAll(projectIds, command -> command.setAdoptIncarnation(true));
     for (String peer : site.topology().listPeers()) {
@@ -162,11 +188,6 @@ public final class SiteRecovery {
         submitToAll(projectIds, command -> command.setRetireSite(peer));
       }
     }
-    site.writeLocal(
-        CATALOG_ID,
-        LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setExpectedValue(ADOPTED));
-    logger.info(
-        "Recovered {} projects; site {} accepts writes again", projectIds.size() - 1, site.name());
   }
 
   /** The lost writes may have used numbers and released leases, as those after a backup have. */

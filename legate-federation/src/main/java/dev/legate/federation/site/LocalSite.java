@@ -3,6 +3,7 @@ package dev.legate.federation.site;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
@@ -14,7 +15,6 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
@@ -25,13 +25,18 @@ import dev.legate.storage.ProjectObjects;
 import java.time.Clock;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The local cluster, with the durable facts about its place in the installation. */
 public final class LocalSite {
   /** A restore from backup leaves this key, and the recovery that follows deletes it. */
   public static final String RESTORED_KEY = "federation/restored";
 
+  private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
   private static final String RETIRED_KEY = "federation/retired";
   private static final String INCARNATION_PREFIX = "federation/incarnation/";
 
@@ -100,7 +105,10 @@ public final class LocalSite {
 
   /** Returns the highest incarnation that {@code site} is known to have taken. */
   public int getIncarnation(String site) {
-    ProjectView catalog = cluster.catalog();
+    return readIncarnation(cluster.catalog(), site);
+  }
+
+  public static int readIncarnation(ProjectView catalog, String site) {
     return Math.max(
         Messages.readLocal(catalog, INCARNATION_PREFIX + site, Int32Value.parser()).getValue(),
         catalog.findSite(site).map(SiteState::getIncarnation).orElse(0));
@@ -198,14 +206,33 @@ public final class LocalSite {
     return LocalMutation.newBuilder().setKey(key).setValue(value.toByteString());
   }
 
-  /** Submits {@code commands}, and throws only a refusal that a retry can overcome. */
-  public void evaluateAll(List<Command> commands) {
-    for (CommandResult result : cluster.submitAll(commands)) {
-      Code code = result.getRefusal().getCode();
-      if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
-        throw new RefusedException(result.getRefusal());
-      }
-    }
+  /**
+   * Submits {@code commands}, of which one project's must not delay the others'. Throws a refusal
+   * that a retry can overcome, and logs any other.
+   *
+   * @return the IDs of the projects that refused a command
+   */
+  public Set<Long> evaluateAll(List<Command> commands) {
+    Set<Long> failedProjectIds = new TreeSet<>();
+    Streams.forEachPair(
+        commands.stream(),
+        cluster.submitAll(commands).stream(),
+        (command, result) -> {
+          Code code = result.getRefusal().getCode();
+          if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {
+            throw new RefusedException(result.getRefusal());
+          }
+          // A project that has not reached this site has nothing to update.
+          if (result.hasRefusal() && code != Code.PROJECT_UNKNOWN) {
+            logger.warn(
+                "Project {} refused the command {}: {}",
+                command.getProjectId(),
+                command.getKindCase(),
+                result.getRefusal().getMessage());
+            failedProjectIds.add(command.getProjectId());
+          }
+        });
+    return failedProjectIds;
   }
 
   /** Commits site-local mutations atomically, or throws the refusal. */

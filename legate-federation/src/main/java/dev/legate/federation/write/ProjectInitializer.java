@@ -3,6 +3,8 @@ package dev.legate.federation.write;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.legate.core.Messages;
@@ -18,7 +20,6 @@ import dev.legate.federation.site.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Keeps every project's list of sites equal to the catalog's. The two are in different shards, so a
@@ -32,9 +33,11 @@ public final class ProjectInitializer {
   private static final String CURSOR_KEY = "federation/membership-cursor";
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 250;
+  private static final double RETRIES_PER_SECOND = 0.1;
 
   private final LocalSite site;
   private final SiteCalls calls;
+  private final RateLimiter retryLimiter = RateLimiter.create(RETRIES_PER_SECOND);
 
   public ProjectInitializer(LocalSite site, SiteCalls calls) {
     this.site = site;
@@ -58,7 +61,12 @@ public final class ProjectInitializer {
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */
   public long countOutdatedProjects() {
     Topology topology = site.loadTopology();
-    return topology.isPrimary() ? streamOutdatedProjects(createJoinSites(topology)).count() : 0;
+    if (!topology.isPrimary()) {
+      return 0;
+    }
+    MembershipCursor cursor = readCursor(topology);
+    return cursor.getFailedProjectIdsCount()
+        + site.catalog().streamProjectsById(cursor.getLastProjectId()).count();
   }
 
   @CanIgnoreReturnValue
@@ -82,23 +90,33 @@ public final class ProjectInitializer {
       initializeAtPrimary(CATALOG_ID);
     }
     Topology topology = site.loadTopology();
-    JoinSites sites = createJoinSites(topology);
-    List<Project> projects = streamOutdatedProjects(sites).limit(PROJECTS_PER_BATCH).toList();
-    if (projects.isEmpty()) {
+    MembershipCursor cursor = readCursor(topology);
+    MembershipCursor.Builder next = cursor.toBuilder();
+    List<Project> projects =
+        site.catalog()
+            .streamProjectsById(cursor.getLastProjectId())
+            .limit(PROJECTS_PER_BATCH)
+            .toList();
+    List<Long> failedIds = cursor.getFailedProjectIdsList();
+    if (!projects.isEmpty()) {
+      next.setLastProjectId(projects.getLast().getId());
+    } else if (!failedIds.isEmpty() && retryLimiter.tryAcquire()) {
+      projects =
+          failedIds.stream()
+              .limit(PROJECTS_PER_BATCH)
+              .flatMap(id -> site.catalog().findProject(id).stream())
+              .toList();
+      next.clearFailedProjectIds()
+          .addAllFailedProjectIds(Iterables.skip(failedIds, PROJECTS_PER_BATCH));
+    } else {
       return;
     }
     List<Command> commands =
         projects.stream()
-            .flatMap(project -> createCommands(project, topology, sites).stream())
+            .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
-    // A permanent refusal must not hold up the remaining projects.
-    site.evaluateAll(commands);
-    MembershipCursor cursor =
-        MembershipCursor.newBuilder()
-            .setSites(sites)
-            .setLastProjectId(projects.getLast().getId())
-            .build();
-    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, cursor));
+    next.addAllFailedProjectIds(site.evaluateAll(commands));
+    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build()));
   }
 
   private JoinSites createJoinSites(Topology topology) {
@@ -112,11 +130,14 @@ public final class ProjectInitializer {
     return sites.build();
   }
 
-  private Stream<Project> streamOutdatedProjects(JoinSites sites) {
+  /** Returns the stored cursor, or a new one if the sites have changed since it was stored. */
+  private MembershipCursor readCursor(Topology topology) {
+    JoinSites sites = createJoinSites(topology);
     MembershipCursor cursor =
         Messages.readLocal(site.cluster().catalog(), CURSOR_KEY, MembershipCursor.parser());
-    return site.catalog()
-        .streamProjectsById(cursor.getSites().equals(sites) ? cursor.getLastProjectId() : 0);
+    return cursor.getSites().equals(sites)
+        ? cursor
+        : MembershipCursor.newBuilder().setSites(sites).build();
   }
 
   private List<Command> createCommands(Project project, Topology topology, JoinSites sites) {

@@ -55,7 +55,7 @@ public final class HttpError extends RuntimeException {
               STREAM_GAP,
               STREAM_FAULT ->
               503;
-          case UNRECOGNIZED -> 500;
+          case INTERNAL_ERROR, UNRECOGNIZED -> 500;
         };
     return new HttpError(
         status, refusal.getCode().name().toLowerCase(Locale.ROOT), refusal.getMessage());

@@ -21,7 +21,7 @@ class StoredDataSetTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-2.zip", "format-3.zip"})
+  @ValueSource(strings = {"format-3.zip"})
   void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
     ClusterSpec spec =
         new ClusterSpec(

@@ -133,6 +133,29 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void restoreBeyondTheLimitSaysThatTheSiteIsReadOnly() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.replica();
+      TestUser admin = cluster.admin();
+      TrackedBranch branch = createMainBranch(cluster, admin).fork("bangalore/topic");
+      site.runCli(admin, "site", "recover", "--restores-since-backup=19").requireSuccess();
+      Path backup = createBackup(cluster, site);
+      branch.push(site);
+      cluster.awaitConvergence();
+
+      assertThat(site.runCli(admin, "site", "recover").stderr()).contains("more than 20 restores");
+      assertThatThrownBy(() -> cluster.restoreSite(site, backup))
+          .hasMessageContaining("more than 20 restores");
+      cluster.startSite(site);
+      awaitRecovery(site, admin);
+
+      branch.verifyContent(site);
+      assertThat(branch.tryPush(site, 1).rejections().toString()).contains("more than 20 restores");
+      assertThat(cluster.sumMetric(site, "legate_site_recovering")).isEqualTo(1);
+    }
+  }
+
   private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
     TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
     main.push(cluster.primary());

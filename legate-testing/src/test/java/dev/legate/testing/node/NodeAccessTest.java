@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeAccessTest {
   private final TestCluster cluster = TestCluster.shared();
 
-  /** Format version 1 kept no list of removed nodes, so such a node is simply unknown. */
   @Test
   void bothSitesRefuseTheCertificateOfANodeOutsideTheTopology(@TempDir Path directory)
       throws IOException {
