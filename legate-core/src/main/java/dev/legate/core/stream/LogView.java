@@ -17,6 +17,7 @@ import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -151,8 +152,7 @@ public final class LogView {
 
   /** Visits, in the order to send them, the records that a peer at {@code peerVector} lacks. */
   public void scanMissing(VersionVector peerVector, Predicate<LoggedRecord> visitor) {
-    streamFirstMissingPositions(peerVector)
-        .min()
+    findOldestMissingPosition(peerVector)
         .ifPresent(position ->
             scan(
                 position,
@@ -168,10 +168,14 @@ public final class LogView {
         .findFirst();
   }
 
+  /** Returns the position of the oldest record that the peer lacks, or 0 if that is trimmed. */
+  public OptionalLong findOldestMissingPosition(VersionVector peerVector) {
+    return streamFirstMissingPositions(peerVector).min();
+  }
+
   /** Like {@link #scanMissing}, from the newest record. */
   void scanMissingBackward(VersionVector peerVector, Predicate<LoggedRecord> visitor) {
-    streamFirstMissingPositions(peerVector)
-        .min()
+    findOldestMissingPosition(peerVector)
         .ifPresent(position ->
             scanBackward(
                 Long.MAX_VALUE,

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.core.proto.LogEntry;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.StreamHead;
 import java.io.UncheckedIOException;
 
@@ -39,6 +40,14 @@ public record LoggedRecord(
 
   static ByteString computeHash(ByteString encodedRecord) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
+  }
+
+  public RecordHeader computeHeader() {
+    return RecordHeader.newBuilder()
+        .setOrigin(record.getOrigin())
+        .setHead(computeHead())
+        .setCatalogVersion(record.getCatalogVersion())
+        .build();
   }
 
   /** Returns the head of the origin's stream after this record. */

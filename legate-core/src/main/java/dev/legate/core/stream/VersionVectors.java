@@ -1,6 +1,7 @@
 package dev.legate.core.stream;
 
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import java.util.Map;
@@ -28,6 +29,10 @@ public final class VersionVectors {
 
   public static boolean covers(VersionVector vector, ProjectRecord record) {
     return getSequence(vector, record.getOrigin()) >= record.getSequence();
+  }
+
+  public static boolean covers(VersionVector vector, RecordHeader header) {
+    return getSequence(vector, header.getOrigin()) >= header.getHead().getSequence();
   }
 
   /** Returns whether {@code vector} includes every record that {@code other} includes. */
