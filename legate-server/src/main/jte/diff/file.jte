@@ -30,6 +30,9 @@
       @elseif(change.type() == ChangeType.ADD && change.newMode() != FileMode.REGULAR_FILE)
         <span class="badge neutral">mode ${change.newMode().toString()}</span>
       @endif
+      @if(diff.againstBase())
+        <span class="badge warning" title="The new revision does not keep all that the target changed in this file.">compared with the base</span>
+      @endif
       @if(file.lazy() && file.hasAnnotations())
         <span class="badge accent">has comments</span>
       @endif

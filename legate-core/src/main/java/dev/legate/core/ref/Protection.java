@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Protected branches. The primary owns every name that a protection pattern can match. */
+/** Protected branches and tags. The primary owns every name that a protection pattern can match. */
 public final class Protection {
   /** Protects the default branch of a new project. */
   public static final ProtectionRule DEFAULT_RULE =
@@ -46,7 +46,7 @@ public final class Protection {
     BranchPattern pattern = new BranchPattern(text);
     requireAllMatchesOwned(context.view(), pattern);
     // The row keeps the matching names here when a wider scope is granted later.
-    if (context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
+    if (!pattern.isForTags() && context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
       Leases.setRow(context, pattern.getEnclosingScope(), context.site());
     }
     context.emit(
@@ -89,7 +89,9 @@ public final class Protection {
       throw new RefusedException(
           Code.FORBIDDEN, "%s is protected and cannot be deleted".formatted(branch));
     }
-    if (!update.getOldId().isEmpty() && !update.getFastForward()) {
+    // Git takes any move of a tag for a forced one.
+    boolean fastForward = update.getFastForward() && RefNames.isBranch(update.getName());
+    if (!update.getOldId().isEmpty() && !fastForward) {
       throw new RefusedException(
           Code.FORBIDDEN, "%s is protected and cannot be force-pushed".formatted(branch));
     }

@@ -69,7 +69,8 @@ public final class DiffService {
   /**
    * Returns what the author changed between two revisions of a review. Line numbers are those of
    * the two heads. Edits that a rebase brought in are {@linkplain LineEdit#fromRebase marked}, and
-   * files that have no other change are omitted.
+   * files that have no other change are omitted. A file in which {@code newRevision} overrides a
+   * change of the target is {@linkplain FileDiff#againstBase compared with its base} instead.
    */
   public TreeDiff diffRevisions(
       ObjectReader reader, CommitRange oldRevision, CommitRange newRevision) throws IOException {
@@ -77,13 +78,13 @@ public final class DiffService {
     Trees newTrees = parseTrees(reader, newRevision);
     Trees heads = new Trees(oldTrees.head(), newTrees.head());
     ObjectId newBase = newTrees.base();
-    if (newBase == null || Objects.equals(oldTrees.base(), newBase)) {
+    if (Objects.equals(oldTrees.base(), newBase)) {
       return diffTrees(reader, heads);
     }
     TreeDiff oldDiff = diffTrees(reader, oldTrees);
     TreeDiff newDiff = diffTrees(reader, newTrees);
-    if (oldDiff.truncated() || newDiff.truncated()) {
-      return diffTrees(reader, heads);
+    if (newBase == null || oldDiff.truncated() || newDiff.truncated()) {
+      return new TreeDiff(newDiff.files().stream().map(FileDiff::markAgainstBase).toList(), newDiff.truncated());
     }
     return computeIfAbsent(
         new RevisionPair(oldTrees, newTrees),
@@ -93,9 +94,9 @@ public final class DiffService {
             return new TreeDiff(List.of(), false);
           }
           TreeFilter paths = new DecodedPathFilter(filter.touchedPaths());
-          return filter.apply(
-              new TreeDiffer(reader).diffTrees(heads.base(), heads.head(), paths),
-              new TreeDiffer(reader).diffTrees(oldTrees.base(), newBase, paths));
+          TreeDiff headDiff = new TreeDiffer(reader).diffTrees(heads.base(), heads.head(), paths);
+          TreeDiff baseDiff = new TreeDiffer(reader).diffTrees(oldTrees.base(), newBase, paths);
+          return new TreeDiff(filter.apply(headDiff, baseDiff), headDiff.truncated() || baseDiff.truncated());
         });
   }
 

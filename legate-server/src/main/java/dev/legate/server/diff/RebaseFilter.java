@@ -1,5 +1,6 @@
 package dev.legate.server.diff;
 
+import java.util.TreeMap;
 import dev.legate.server.diff.FileDiff.Content;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An edit is attributed to the rebase only if the diff between the two bases has the same edit,
  * on lines that neither revision touches. So a conflict resolution is always shown, and an
  * ambiguous alignment shows too much, never too little.
+ *
+ * <p>A revision that overrides a change of the target may leave no trace of that between the heads.
+ * Such a file is shown against the new base, which is the change that a merge makes.
  */
 final class RebaseFilter {
   private final Map<String, FileDiff> oldRevisionFiles;
@@ -28,8 +32,7 @@ final class RebaseFilter {
     newRevisionFiles = indexByPath(newRevision);
     for (TreeDiff revision : List.of(oldRevision, newRevision)) {
       for (FileDiff file : revision.files()) {
-        touchedPaths.add(file.change().oldPath());
-        touchedPaths.add(file.change().newPath());
+        touchedPaths.addAll(listPaths(file));
       }
     }
   }
@@ -42,28 +45,49 @@ final class RebaseFilter {
   /**
    * Marks the edits of {@code headDiff} that {@code baseDiff} explains; omits files with no other.
    */
-  TreeDiff apply(TreeDiff headDiff, TreeDiff baseDiff) {
+  List<FileDiff> apply(TreeDiff headDiff, TreeDiff baseDiff) {
     Map<String, FileDiff> baseFiles = indexByPath(baseDiff);
-    return new TreeDiff(
-        headDiff.files().stream().flatMap(file -> filterFile(file, baseFiles).stream()).toList(),
-        headDiff.truncated());
+    Map<String, FileDiff> shownFiles = new TreeMap<>();
+    Set<FileChange> keptChanges = new HashSet<>();
+    for (FileDiff file : headDiff.files()) {
+      FileDiff upstream = findUpstream(file.change(), baseFiles);
+      FileDiff marked = upstream == null ? file : markRebaseEdits(file, upstream);
+      if (upstream != null && containsChange(marked, upstream)) {
+        keptChanges.add(upstream.change());
+      }
+      if (upstream == null || hasOtherChange(marked, upstream)) {
+        shownFiles.put(file.path(), marked);
+      }
+    }
+    Set<String> overriddenPaths = new HashSet<>();
+    for (FileDiff upstream : baseDiff.files()) {
+      if (!keptChanges.contains(upstream.change())) {
+        overriddenPaths.addAll(listPaths(upstream));
+      }
+    }
+    for (FileDiff own : newRevisionFiles.values()) {
+      if (listPaths(own).stream().anyMatch(overriddenPaths::contains)) {
+        shownFiles.put(own.path(), own.markAgainstBase());
+      }
+    }
+    return List.copyOf(shownFiles.values());
   }
 
-  private Optional<FileDiff> filterFile(FileDiff file, Map<String, FileDiff> baseFiles) {
-    FileChange change = file.change();
-    FileDiff oldOwn = oldRevisionFiles.get(change.oldPath());
-    FileDiff newOwn = newRevisionFiles.get(change.newPath());
-    FileDiff upstream =
-        baseFiles.get(newOwn == null ? change.newPath() : newOwn.change().oldPath());
-    String oldBasePath = oldOwn == null ? change.oldPath() : oldOwn.change().oldPath();
-    if (upstream == null
-        || !upstream.change().oldPath().equals(oldBasePath)
-        || !isText(file)
-        || !isText(oldOwn)
-        || !isText(newOwn)) {
-      return Optional.of(file);
-    }
+  /** Returns the change between the bases of the file that has {@code change} between the heads. */
+  private @Nullable FileDiff findUpstream(FileChange change, Map<String, FileDiff> baseFiles) {
+    FileDiff upstream = baseFiles.get(getBasePath(newRevisionFiles, change.newPath()));
+    return upstream != null
+            && upstream.change().oldPath().equals(getBasePath(oldRevisionFiles, change.oldPath()))
+        ? upstream
+        : null;
+  }
 
+  private FileDiff markRebaseEdits(FileDiff file, FileDiff upstream) {
+    FileDiff oldOwn = oldRevisionFiles.get(file.change().oldPath());
+    FileDiff newOwn = newRevisionFiles.get(file.change().newPath());
+    if (!isText(oldOwn) || !isText(newOwn)) {
+      return file;
+    }
     Set<LineEdit> rebaseEdits = new HashSet<>();
     OffsetCursor oldOffsets = new OffsetCursor(oldOwn);
     OffsetCursor newOffsets = new OffsetCursor(newOwn);
@@ -78,11 +102,43 @@ final class RebaseFilter {
         file.edits().stream()
             .map(edit -> rebaseEdits.contains(edit) ? edit.markFromRebase() : edit)
             .toList();
-    boolean onlyRebase =
-        change.type() == ChangeType.MODIFY
-            && !change.changesMode()
-            && edits.stream().allMatch(LineEdit::fromRebase);
-    return onlyRebase ? Optional.empty() : Optional.of(new FileDiff(change, file.content(), edits));
+    return new FileDiff(file.change(), file.content(), edits);
+  }
+
+  private static boolean containsChange(FileDiff marked, FileDiff upstream) {
+    FileChange change = marked.change();
+    FileChange expected = upstream.change();
+    boolean hasContent =
+        isText(upstream)
+            ? marked.edits().stream().filter(LineEdit::fromRebase).count() == upstream.edits().size()
+            : change.newId().equals(expected.newId());
+    return hasContent
+        && (expected.oldMode().equals(expected.newMode()) || change.newMode().equals(expected.newMode()))
+        && (expected.type() == ChangeType.MODIFY || hasSameTypeAndPaths(marked, upstream));
+  }
+
+  private static boolean hasOtherChange(FileDiff marked, FileDiff upstream) {
+    FileChange change = marked.change();
+    boolean hasUpstreamModes =
+        change.oldMode().equals(upstream.change().oldMode())
+            && change.newMode().equals(upstream.change().newMode());
+    return !marked.edits().stream().allMatch(LineEdit::fromRebase)
+        || (!isText(marked) && !change.oldId().equals(change.newId()))
+        || (change.changesMode() && !hasUpstreamModes)
+        || (change.type() != ChangeType.MODIFY && !hasSameTypeAndPaths(marked, upstream));
+  }
+
+  private static boolean hasSameTypeAndPaths(FileDiff left, FileDiff right) {
+    return left.change().type() == right.change().type() && listPaths(left).equals(listPaths(right));
+  }
+
+  private static String getBasePath(Map<String, FileDiff> revisionFiles, String headPath) {
+    FileDiff own = revisionFiles.get(headPath);
+    return own == null ? headPath : own.change().oldPath();
+  }
+
+  private static List<String> listPaths(FileDiff file) {
+    return List.of(file.change().oldPath(), file.change().newPath());
   }
 
   private static boolean isText(@Nullable FileDiff file) {

@@ -1,5 +1,6 @@
 package dev.legate.server.diff;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -171,7 +172,66 @@ class DiffServiceTest {
             Map.of("a", TEXT.replace("line 9;", "theirs")),
             Map.of("a", TEXT.replace("line 9;", "both")));
 
-    assertThat(listChangedLines(first, second)).containsExactly("ours", "both");
+    assertThat(listChangedLines(first, second)).containsExactly("theirs", "both");
+  }
+
+  @Test
+  void showsFixOfTheTargetThatRebasedRevisionReverts() throws IOException {
+    Map<String, String> head = Map.of("a", TEXT.replace("line 9;", "ours"));
+    String upstream = TEXT.replace("line 9;", "theirs").replace("line 35;", "fix");
+
+    assertThat(listChangedLines(createRange(Map.of("a", TEXT), head), createRange(Map.of("a", upstream), head)))
+        .containsExactly("theirs", "ours", "fix", "line 35;");
+  }
+
+  @Test
+  void showsEveryKindOfTargetChangeThatRebasedRevisionReverts() throws IOException {
+    Map<String, String> base = Map.of("a", TEXT, "binary", "\0old");
+    Map<String, String> head = Map.of("a", TEXT, "binary", "\0old", "own", "own\n");
+    for (Map<String, String> upstream :
+        List.of(
+            Map.of("a", TEXT, "binary", "\0new"),
+            Map.of("a", TEXT, "binary", "\0old", "added", "fix\n"),
+            Map.of("a", TEXT, "binary", "\0old", "empty", ""),
+            Map.of("a", TEXT.replace("line 9;\n", ""), "binary", "\0old"),
+            Map.of("renamed", TEXT, "binary", "\0old"),
+            Map.of("binary", "\0old"))) {
+      CommitRange second = createRange(upstream, head);
+
+      assertThat(diffs.diffRevisions(reader, createRange(base, head), second).files())
+          .as("target=%s", upstream.keySet())
+          .containsExactly(diffs.diffCommits(reader, createRange(upstream, base)).files().getFirst().markAgainstBase());
+    }
+  }
+
+  @Test
+  void omitsFileThatOnlyTheTargetRenamed() throws IOException {
+    String edited = TEXT.replace("line 9;", "ours");
+    CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", edited));
+    CommitRange second = createRange(Map.of("b", TEXT), Map.of("b", edited));
+
+    assertThat(diffs.diffRevisions(reader, first, second).files()).isEmpty();
+  }
+
+  /** Each version sets three distant lines, so the expected edits follow from the values. */
+  @Property(seed = "1", tries = 2000)
+  void showsEveryEditThatTheOldRevisionDidNotMake(@ForAll Random random) throws IOException {
+    List<List<String>> versions =
+        Stream.generate(() -> Stream.of(5, 15, 25).map(line -> line + "=" + random.nextInt(3)).toList())
+            .limit(4)
+            .toList();
+    List<Map<String, String>> trees =
+        versions.stream()
+            .map(lines -> Map.of("a", TEXT.replace("line 5;", lines.get(0)).replace("line 15;", lines.get(1)).replace("line 25;", lines.get(2))))
+            .toList();
+    for (int index = 0; index < 3; index++) {
+      List<String> oldEdit = List.of(versions.get(0).get(index), versions.get(1).get(index));
+      List<String> newEdit = List.of(versions.get(2).get(index), versions.get(3).get(index));
+      if (!newEdit.equals(oldEdit) && !newEdit.getFirst().equals(newEdit.getLast())) {
+        assertThat(listChangedLines(createRange(trees.get(0), trees.get(1)), createRange(trees.get(2), trees.get(3))))
+            .contains(newEdit.getLast());
+      }
+    }
   }
 
   @Test

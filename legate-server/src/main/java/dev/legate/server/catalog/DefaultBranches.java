@@ -1,0 +1,150 @@
+package dev.legate.server.catalog;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.UpdateProject;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.RefFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Selects a project's default branch, and protects a branch before it becomes the default. */
+public final class DefaultBranches {
+  private static final List<String> CONVENTIONAL_NAMES = List.of("main", "master", "trunk");
+
+  private final Catalog catalog;
+  private final SiteCluster cluster;
+  private final Federation federation;
+
+  DefaultBranches(Catalog catalog, SiteCluster cluster, Federation federation) {
+    this.catalog = catalog;
+    this.cluster = cluster;
+    this.federation = federation;
+  }
+
+  /**
+   * Replaces a default branch that does not exist, after a push that created {@code refNames}.
+   *
+   * @return the lines to add to the push's output
+   */
+  public List<String> replaceIfMissing(ProjectAccess access, Set<String> refNames) {
+    try {
+      Optional<String> branch = findReplacement(access, refNames);
+      if (branch.isEmpty()) {
+        return List.of();
+      }
+      UpdateProject.Builder update =
+          UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
+      executeUpdate(access, update, /* requestId= */ "");
+      return List.of("%s is now the default branch, and is protected.".formatted(branch.get()));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      return List.of("Select the default branch in the project's settings: " + e.getMessage());
+    }
+  }
+
+  /** Commits {@code update} to the catalog, after protecting the default branch that it selects. */
+  void executeUpdate(ProjectAccess access, UpdateProject.Builder update, String requestId) {
+    String branch = update.getDefaultBranch();
+    boolean addsRule =
+        update.hasDefaultBranch()
+            && !branch.equals(access.project().getDefaultBranch())
+            && !checkAndIsProtected(access, branch);
+    if (addsRule) {
+      protectBranch(access, branch, /* requestId= */ "");
+    }
+    try {
+      catalog.execute(
+          access.principal().toActor(), CatalogCommand.newBuilder().setUpdateProject(update), requestId);
+    } catch (RefusedException e) {
+      if (addsRule
+          && federation.execute(access.newCommand("").setUnprotectPattern(branch).build()).hasRefusal()) {
+        throw new OutcomeUnknownException(
+            "%s was protected, but did not become the default: %s".formatted(branch, e.getMessage()), e);
+      }
+      throw e;
+    }
+  }
+
+  void protectBranch(ProjectAccess access, String branch, String requestId) {
+    ProtectionRule.Builder rule = Protection.DEFAULT_RULE.toBuilder().setPattern(branch);
+    requireAccepted(federation.execute(access.newCommand(requestId).setProtect(rule).build()));
+  }
+
+  void checkName(String branch) {
+    if (federation.sites().contains(branch)) {
+      throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
+    }
+    if (branch.startsWith("refs/") || !RefFormat.isValidName(RefNames.BRANCH_PREFIX + branch)) {
+      throw new RefusedException(
+          Code.INVALID, "default_branch is not a valid branch name: " + branch);
+    }
+  }
+
+  /** A project without branches may name the one that its first push will create. */
+  private boolean checkAndIsProtected(ProjectAccess access, String branch) {
+    checkName(branch);
+    try (ProjectHandle project = cluster.read(access.projectId())) {
+      ProjectView view = project.view();
+      if (!hasBranch(view, branch)
+          && !view.refs().listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
+        throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
+      }
+      return view.isProtected(RefNames.BRANCH_PREFIX + branch);
+    }
+  }
+
+  /** An established project gets only a conventional name, never someone's next topic branch. */
+  private Optional<String> findReplacement(ProjectAccess access, Set<String> createdNames) {
+    try (ProjectHandle project = cluster.readStale(access.projectId())) {
+      if (hasBranch(project.view(), access.project().getDefaultBranch())) {
+        return Optional.empty();
+      }
+    }
+    List<String> createdBranches =
+        createdNames.stream().filter(this::isSharedBranch).map(RefNames::shortenBranch).sorted().toList();
+    if (createdBranches.isEmpty()) {
+      return Optional.empty();
+    }
+    try (ProjectHandle project = cluster.read(access.projectId())) {
+      ProjectView view = project.view();
+      if (hasBranch(view, catalog.syncView().requireProject(access.projectId()).getDefaultBranch())) {
+        return Optional.empty();
+      }
+      boolean firstPush =
+          view.refs()
+              .listNames(RefNames.BRANCH_PREFIX, name -> !createdNames.contains(name) && isSharedBranch(name), 1)
+              .isEmpty();
+      return Stream.concat(CONVENTIONAL_NAMES.stream(), firstPush ? createdBranches.stream() : Stream.empty())
+          .filter(branch -> hasBranch(view, branch))
+          .findFirst();
+    }
+  }
+
+  /** Returns whether {@code refName} is a branch outside the scopes of sites and users. */
+  private boolean isSharedBranch(String refName) {
+    String branch = RefNames.shortenBranch(refName);
+    String directory = branch.substring(0, Math.max(0, branch.indexOf('/')));
+    return RefNames.isBranch(refName)
+        && !directory.equals("users")
+        && !federation.sites().contains(directory)
+        && catalog.view().findUser(directory.isEmpty() && !CONVENTIONAL_NAMES.contains(branch) ? branch : directory).isEmpty();
+  }
+
+  private static boolean hasBranch(ProjectView view, String branch) {
+    return view.refs().find(RefNames.BRANCH_PREFIX + branch).isPresent();
+  }
+}
