@@ -1,20 +1,28 @@
 @import dev.legate.core.proto.ProtectionRule
+@import dev.legate.core.ref.BranchPattern
+@import dev.legate.server.catalog.ProtectionService.Matches
 @import dev.legate.server.web.page.Page
 @param Page page
 @param ProtectionRule rule
+@param Matches matches = null
 !{String url = page.projectUrl() + "/settings/protection";}
 !{boolean exists = !rule.getPattern().isEmpty();}
 @template.ui.form(page = page, action = url, layout = "card card-body stack", disabled = !page.isPrimaryReachable(), content = @`
   @if(exists)
     <h2>@template.ui.icon("lock") ${rule.getPattern()}</h2>
+    @if(matches.names().isEmpty())
+      <p class="notice warning">This pattern matches nothing yet.</p>
+    @else
+      <p class="muted">Matches ${String.join(", ", matches.names())}${matches.truncated() ? " and more" : ""}.</p>
+    @endif
     <input type="hidden" name="pattern" value="${rule.getPattern()}">
   @else
-    <label class="field">Branch pattern
+    <label class="field">Branch or tag pattern
       <input name="pattern" required placeholder="release/*">
-      <span class="muted small">* matches within one segment of a name, ** across segments.</span>
+      <span class="muted small">* matches within one segment of a name, ** across segments, ? one character and [0-9] one of a set. Write refs/tags/v* for tags.</span>
     </label>
   @endif
-  <div class="tiles">
+  <div class="tiles" hidden="${new BranchPattern(rule.getPattern()).isForTags()}">
     <div class="stack tight">
       <label class="field">Required approvals <input type="number" name="required_approvals" min="0" value="${rule.getRequiredApprovals()}" required></label>
       <label class="choice"><input type="checkbox" name="require_code_owners" checked="${rule.getRequireCodeOwners()}">Require approval from CODEOWNERS</label>

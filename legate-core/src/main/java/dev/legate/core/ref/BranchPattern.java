@@ -39,7 +39,7 @@ public record BranchPattern(String pattern) {
   }
 
   /** Returns the pattern over whole ref names. */
-  public String qualify() {
+  private String qualify() {
     return isForTags() ? pattern : RefNames.BRANCH_PREFIX + pattern;
   }
 

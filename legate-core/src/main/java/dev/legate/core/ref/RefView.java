@@ -59,6 +59,13 @@ public final class RefView {
     return tables.list(REFS, Key.ofPrefix(prefix));
   }
 
+  /** Returns the first {@code limit} names that {@link #scan} visits and {@code filter} accepts. */
+  public List<String> listNames(String prefix, Predicate<String> filter, int limit) {
+    List<String> names = new ArrayList<>();
+    scan(prefix, ref -> !filter.test(ref.getName()) || (names.add(ref.getName()) && names.size() < limit));
+    return names;
+  }
+
   /** Visits the refs under {@code refs/changes/} and {@code refs/pull/} with {@code prefix}. */
   public void scanReviewRefs(String prefix, Predicate<RefState> visitor) {
     tables.scan(REVIEW_REFS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);

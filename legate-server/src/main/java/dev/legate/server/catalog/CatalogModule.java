@@ -23,7 +23,8 @@ public final class CatalogModule implements AutoCloseable {
   private final Optional<OidcService> oidc;
   private final UserService users;
   private final OrganizationService organizations;
-  private final ProjectService projects;
+  private final DefaultBranches defaultBranches;
+private final ProjectService projects;
   private final ProjectStatisticsReader statistics;
   private final ProtectionService protection;
   private final CatalogMaintenance maintenance;
@@ -49,7 +50,8 @@ public final class CatalogModule implements AutoCloseable {
             new AdminRecovery(catalog, federation, users, suspensions, clock)::createToken);
     organizations = new OrganizationService(catalog);
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
-    projects = new ProjectService(catalog, federation, closer);
+    defaultBranches = new DefaultBranches(catalog, cluster, federation);
+ projects = new ProjectService(catalog, federation, closer, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(cluster, federation);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
@@ -95,7 +97,11 @@ public final class CatalogModule implements AutoCloseable {
     return projects;
   }
 
-  public ProtectionService protection() {
+  public DefaultBranches defaultBranches() {
+ return defaultBranches;
+ }
+
+ public ProtectionService protection() {
     return protection;
   }
 

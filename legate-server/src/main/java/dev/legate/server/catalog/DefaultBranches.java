@@ -1,5 +1,6 @@
 package dev.legate.server.catalog;
 
+import com.google.common.base.Splitter;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
@@ -59,18 +60,15 @@ public final class DefaultBranches {
   /** Commits {@code update} to the catalog, after protecting the default branch that it selects. */
   void executeUpdate(ProjectAccess access, UpdateProject.Builder update, String requestId) {
     String branch = update.getDefaultBranch();
-    boolean addsRule =
+    boolean addedRule =
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
-            && !checkAndIsProtected(access, branch);
-    if (addsRule) {
-      protectBranch(access, branch, /* requestId= */ "");
-    }
+            && protectNewDefault(access, branch);
     try {
       catalog.execute(
           access.principal().toActor(), CatalogCommand.newBuilder().setUpdateProject(update), requestId);
     } catch (RefusedException e) {
-      if (addsRule
+      if (addedRule
           && federation.execute(access.newCommand("").setUnprotectPattern(branch).build()).hasRefusal()) {
         throw new OutcomeUnknownException(
             "%s was protected, but did not become the default: %s".formatted(branch, e.getMessage()), e);
@@ -94,8 +92,8 @@ public final class DefaultBranches {
     }
   }
 
-  /** A project without branches may name the one that its first push will create. */
-  private boolean checkAndIsProtected(ProjectAccess access, String branch) {
+  /** Returns whether it added a rule. Only a project without branches may name a missing one. */
+ private boolean protectNewDefault(ProjectAccess access, String branch) {
     checkName(branch);
     try (ProjectHandle project = cluster.read(access.projectId())) {
       ProjectView view = project.view();
@@ -103,8 +101,12 @@ public final class DefaultBranches {
           && !view.refs().listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
         throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
       }
-      return view.isProtected(RefNames.BRANCH_PREFIX + branch);
-    }
+      if (view.isProtected(RefNames.BRANCH_PREFIX + branch)) {
+ return false;
+ }
+ }
+ protectBranch(access, branch, /* requestId= */ "");
+ return true;
   }
 
   /** An established project gets only a conventional name, never someone's next topic branch. */
@@ -137,11 +139,12 @@ public final class DefaultBranches {
   /** Returns whether {@code refName} is a branch outside the scopes of sites and users. */
   private boolean isSharedBranch(String refName) {
     String branch = RefNames.shortenBranch(refName);
-    String directory = branch.substring(0, Math.max(0, branch.indexOf('/')));
-    return RefNames.isBranch(refName)
-        && !directory.equals("users")
-        && !federation.sites().contains(directory)
-        && catalog.view().findUser(directory.isEmpty() && !CONVENTIONAL_NAMES.contains(branch) ? branch : directory).isEmpty();
+    String firstSegment = Splitter.on('/').splitToList(branch).getFirst();
+    boolean reserved =
+        firstSegment.equals("users")
+            || federation.sites().contains(firstSegment)
+            || catalog.view().findUser(firstSegment).isPresent();
+    return RefNames.isBranch(refName) && (!reserved || CONVENTIONAL_NAMES.contains(branch));
   }
 
   private static boolean hasBranch(ProjectView view, String branch) {

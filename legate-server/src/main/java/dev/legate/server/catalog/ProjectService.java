@@ -34,21 +34,23 @@ public final class ProjectService {
   private final Catalog catalog;
   private final Federation federation;
   private final ProjectCloser closer;
+ private final DefaultBranches defaultBranches;
 
   /** A direct grant. {@code name} is a user's login or a team's slug. */
   public record Member(long id, String name, boolean team, Permission permission) {}
 
-  ProjectService(Catalog catalog, Federation federation, ProjectCloser closer) {
+  ProjectService(Catalog catalog, Federation federation, ProjectCloser closer, DefaultBranches defaultBranches) {
     this.catalog = catalog;
     this.federation = federation;
     this.closer = closer;
+ this.defaultBranches = defaultBranches;
   }
 
   /** Creates a project from the owner login, name, description, visibility and default branch. */
   public ProjectAccess createProject(Principal caller, Project settings, String requestId) {
     Account owner = requireCreationRight(caller, settings.getOwnerLogin());
     if (!settings.getDefaultBranch().isEmpty()) {
-      checkBranchName(settings.getDefaultBranch());
+      defaultBranches.checkName(settings.getDefaultBranch());
     }
     long id =
         catalog.execute(
@@ -63,7 +65,9 @@ public final class ProjectService {
               .findInSite(view -> view.findProject(id))
               .orElseGet(() -> catalog.view().requireProject(id));
       ProjectAccess access = new ProjectAccess(project, caller, Permission.ADMIN);
-      protectDefaultBranch(access, requestId);
+      if (!project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())) {
+ defaultBranches.protectBranch(access, project.getDefaultBranch(), requestId);
+ }
       return access;
     } catch (RefusedException e) {
       // A refusal promises that nothing happened, but the project is in the catalog by now.
@@ -173,14 +177,6 @@ public final class ProjectService {
     return new Member(id, name, team.isPresent(), Permission.fromRole(grant.getRole()));
   }
 
-  private void protectDefaultBranch(ProjectAccess access, String requestId) {
-    ProtectionRule rule =
-        Protection.DEFAULT_RULE.toBuilder().setPattern(access.project().getDefaultBranch()).build();
-    if (!rule.equals(Protection.DEFAULT_RULE)) {
-      requireAccepted(federation.execute(access.newCommand(requestId).setProtect(rule).build()));
-    }
-  }
-
   private Project setLifecycle(
       ProjectAccess access, Project.Lifecycle lifecycle, String requestId) {
     return executeUpdate(access, UpdateProject.newBuilder().setLifecycle(lifecycle), requestId);
@@ -189,13 +185,7 @@ public final class ProjectService {
   private Project executeUpdate(
       ProjectAccess access, UpdateProject.Builder update, String requestId) {
     access.require(Permission.ADMIN);
-    if (update.hasDefaultBranch()) {
-      checkBranchName(update.getDefaultBranch());
-    }
-    catalog.execute(
-        access.principal().toActor(),
-        CatalogCommand.newBuilder().setUpdateProject(update.setId(access.projectId())),
-        requestId);
+    defaultBranches.executeUpdate(access, update.setId(access.projectId()), requestId);
     return catalog.syncView().requireProject(access.projectId());
   }
 
@@ -214,15 +204,5 @@ public final class ProjectService {
                 "%s cannot create projects for %s"
                     .formatted(
                         caller.login(), catalog.view().requireAccount(ownerLogin).getLogin())));
-  }
-
-  private void checkBranchName(String branch) {
-    if (federation.sites().contains(branch)) {
-      throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
-    }
-    if (!Repository.isValidRefName(RefNames.BRANCH_PREFIX + branch)) {
-      throw new RefusedException(
-          Code.INVALID, "default_branch is not a valid branch name: " + branch);
-    }
   }
 }

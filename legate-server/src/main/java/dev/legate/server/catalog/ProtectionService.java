@@ -1,5 +1,8 @@
 package dev.legate.server.catalog;
 
+import dev.legate.server.git.RefFormat;
+import dev.legate.core.ref.BranchPattern;
+import java.util.regex.Pattern;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
@@ -13,10 +16,22 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.util.List;
 
-/** Branch protection rules, which live in each project's own state. */
+/** The protection rules of branches and tags, which live in each project's own state. */
 public final class ProtectionService {
   private static final int MAX_REQUIRED_APPROVALS = 10;
   private static final int MAX_RULE_BYTES = 8 << 10;
+  private static final int MAX_LISTED_MATCH_COUNT = 20;
+  private static final Pattern WILDCARD = Pattern.compile("[*?]|\\[[!^]?+[^]/\\[\\\\]+]");
+
+  /** Git allows these in a name, but in a pattern they mean a list or a regular expression. */
+  private static final Pattern OTHER_SYNTAX = Pattern.compile("^!|[,|(){}$]|(?<=\\?)\\+");
+
+  /**
+   * The existing refs that a pattern matches.
+   *
+   * @param names the first names, without {@code refs/heads/}
+   */
+  public record Matches(List<String> names, boolean truncated) {}
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -30,6 +45,18 @@ public final class ProtectionService {
   public List<ProtectionRule> listRules(ProjectAccess access) {
     try (ProjectHandle handle = cluster.read(access.projectId())) {
       return handle.view().state().getProtectionRulesList();
+    }
+  }
+
+  /** Must run on a node that holds the project. */
+  public Matches listMatches(ProjectAccess access, ProtectionRule rule) {
+    BranchPattern pattern = new BranchPattern(rule.getPattern());
+    try (ProjectHandle handle = cluster.read(access.projectId())) {
+      List<String> names =
+          handle.view().refs().listNames(pattern.getLiteralPrefix(), pattern::matches, MAX_LISTED_MATCH_COUNT + 1);
+      return new Matches(
+          names.stream().limit(MAX_LISTED_MATCH_COUNT).map(RefNames::shortenBranch).toList(),
+          names.size() > MAX_LISTED_MATCH_COUNT);
     }
   }
 
@@ -47,9 +74,8 @@ public final class ProtectionService {
           Code.INVALID,
           "a rule with its required statuses is limited to %d bytes".formatted(MAX_RULE_BYTES));
     }
-    // A pattern that starts with refs/heads/ would otherwise protect nothing, without notice.
-    ProtectionRule.Builder normalized =
-        rule.toBuilder().setPattern(RefNames.shortenBranch(rule.getPattern().strip()));
+    ProtectionRule.Builder normalized = rule.toBuilder().setPattern(normalizePattern(rule.getPattern()));
+    checkSyntax(normalized.getPattern());
     requireAccepted(
         federation.execute(access.newCommand(requestId).setProtect(normalized).build()));
   }
@@ -57,6 +83,28 @@ public final class ProtectionService {
   public void deleteRule(ProjectAccess access, String pattern, String requestId) {
     access.require(Permission.ADMIN);
     requireAccepted(
-        federation.execute(access.newCommand(requestId).setUnprotectPattern(pattern).build()));
+        federation.execute(access.newCommand(requestId).setUnprotectPattern(normalizePattern(pattern)).build()));
+  }
+
+private static String normalizePattern(String pattern) {
+    return RefNames.shortenBranch(pattern.strip());
+  }
+
+  /** Refuses a pattern that would not protect what its author means. */
+  private static void checkSyntax(String text) {
+    BranchPattern pattern = new BranchPattern(text);
+    String masked = WILDCARD.matcher(text).replaceAll("?");
+    if (text.startsWith("refs/") && !pattern.isForTags()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "the pattern \"%s\" is outside refs/heads/ and refs/tags/, which are all that a rule can protect".formatted(text));
+    }
+    if (OTHER_SYNTAX.matcher(masked).find()
+        || !RefFormat.isValidName(RefNames.BRANCH_PREFIX + masked.replace('?', 'x'))) {
+      throw new RefusedException(
+          Code.INVALID,
+          "the pattern \"%s\" is not one valid name with the wildcards *, **, ? and [SET]; add a rule for each name, and write a literal , | ( ) { } $ or ! in brackets"
+              .formatted(text));
+    }
   }
 }

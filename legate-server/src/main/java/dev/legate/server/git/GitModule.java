@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.http.Routes;
@@ -20,6 +21,7 @@ public final class GitModule {
       Federation federation,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
+ DefaultBranches defaultBranches,
       MeterRegistry meters) {
     CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
     FunctionCounter.builder(
@@ -34,7 +36,7 @@ public final class GitModule {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
     pushes =
-        new PushService(cluster, federation, uploads, rescueNotices, listings, admission, meters);
+        new PushService(cluster, federation, uploads, rescueNotices, defaultBranches, listings, admission, meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.util.stream.Collectors;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -50,6 +51,10 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
   boolean mayUploadReview() {
     return !options.isEmpty()
         || commands.stream().map(RefCommand::name).anyMatch(RefNames::isUpload);
+  }
+
+  Set<String> listCreatedNames() {
+    return commands.stream().filter(RefCommand::isCreation).map(RefCommand::name).collect(Collectors.toSet());
   }
 
   boolean isAtomic() {

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -39,6 +40,7 @@ public final class PushService {
   private final Federation federation;
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
+ private final DefaultBranches defaultBranches;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final PushAttempts attempts;
@@ -51,6 +53,7 @@ public final class PushService {
       Federation federation,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
+ DefaultBranches defaultBranches,
       RefListingCache listings,
       AdmissionControl admission,
       MeterRegistry meters) {
@@ -58,6 +61,7 @@ public final class PushService {
     this.federation = federation;
     this.uploads = uploads;
     this.rescueNotices = rescueNotices;
+ this.defaultBranches = defaultBranches;
     this.listings = listings;
     this.admission = admission;
     attempts = new PushAttempts(cluster, federation);
@@ -117,7 +121,8 @@ public final class PushService {
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
-    report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
+    report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));
+ report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
     report.writeTo(output);
   }
 

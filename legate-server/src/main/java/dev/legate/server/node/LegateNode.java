@@ -116,7 +116,7 @@ public final class LegateNode implements AutoCloseable {
             new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
     GitModule git =
         new GitModule(
-            config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, meters);
+            config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, catalog.defaultBranches(), meters);
     WebhookModule webhooks =
         closeOnStop(
             new WebhookModule(

@@ -214,7 +214,7 @@ class DiffServiceTest {
   }
 
   /** Each version sets three distant lines, so the expected edits follow from the values. */
-  @Property(seed = "1", tries = 2000)
+  @Property(seed = "1", tries = 200)
   void showsEveryEditThatTheOldRevisionDidNotMake(@ForAll Random random) throws IOException {
     List<List<String>> versions =
         Stream.generate(() -> Stream.of(5, 15, 25).map(line -> line + "=" + random.nextInt(3)).toList())

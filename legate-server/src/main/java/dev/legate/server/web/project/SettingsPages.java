@@ -1,5 +1,7 @@
 package dev.legate.server.web.project;
 
+import com.google.common.collect.Maps;
+import dev.legate.server.catalog.ProtectionService.Matches;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
@@ -107,8 +109,9 @@ public final class SettingsPages {
   }
 
   private void showRules(RequestContext request) {
-    pages.render(
-        request, "project/protection", Map.of("rules", protection.listRules(request.access())));
+    Map<ProtectionRule, Matches> rules =
+        Maps.toMap(protection.listRules(request.access()), rule -> protection.listMatches(request.access(), rule));
+    pages.render(request, "project/protection", Map.of("rules", rules));
   }
 
   private void putRule(RequestContext request) {
