@@ -51,7 +51,9 @@ public record BranchPattern(String pattern) {
     String glob = qualify();
     BitSet offsets = new BitSet();
     offsets.set(0);
-    for (int index = 0; index < text.length() && !offsets.isEmpty(); index = text.offsetByCodePoints(index, 1)) {
+    for (int index = 0;
+        index < text.length() && !offsets.isEmpty();
+        index = text.offsetByCodePoints(index, 1)) {
       int character = text.codePointAt(index);
       BitSet nextOffsets = new BitSet();
       for (int offset = offsets.nextSetBit(0);

@@ -46,7 +46,8 @@ public final class Protection {
     BranchPattern pattern = new BranchPattern(text);
     requireAllMatchesOwned(context.view(), pattern);
     // The row keeps the matching names here when a wider scope is granted later.
-    if (!pattern.isForTags() && context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
+    if (!pattern.isForTags()
+        && context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
       Leases.setRow(context, pattern.getEnclosingScope(), context.site());
     }
     context.emit(

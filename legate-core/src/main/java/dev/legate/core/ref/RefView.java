@@ -62,7 +62,9 @@ public final class RefView {
   /** Returns the first {@code limit} names that {@link #scan} visits and {@code filter} accepts. */
   public List<String> listNames(String prefix, Predicate<String> filter, int limit) {
     List<String> names = new ArrayList<>();
-    scan(prefix, ref -> !filter.test(ref.getName()) || (names.add(ref.getName()) && names.size() < limit));
+    scan(
+        prefix,
+        ref -> !filter.test(ref.getName()) || (names.add(ref.getName()) && names.size() < limit));
     return names;
   }
 

@@ -1,7 +1,5 @@
 package dev.legate.core.ref;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.jqwik.api.ForAll;
@@ -9,6 +7,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BranchPatternTest {
   @Property(seed = "1", tries = 50_000)
@@ -49,7 +49,7 @@ class BranchPatternTest {
 
   @Test
   void findsNarrowestEnclosingScope() {
- assertThat(new BranchPattern("a/v[0-9]/b").getEnclosingScope()).isEqualTo("refs/heads/a");
+    assertThat(new BranchPattern("a/v[0-9]/b").getEnclosingScope()).isEqualTo("refs/heads/a");
     assertThat(new BranchPattern("release/v*").getEnclosingScope()).isEqualTo("refs/heads/release");
     assertThat(new BranchPattern("release-*").getEnclosingScope()).isEqualTo("refs/heads");
     assertThat(new BranchPattern("main").getEnclosingScope()).isEqualTo("refs/heads/main");

@@ -24,7 +24,7 @@ public final class CatalogModule implements AutoCloseable {
   private final UserService users;
   private final OrganizationService organizations;
   private final DefaultBranches defaultBranches;
-private final ProjectService projects;
+  private final ProjectService projects;
   private final ProjectStatisticsReader statistics;
   private final ProtectionService protection;
   private final CatalogMaintenance maintenance;
@@ -51,7 +51,7 @@ private final ProjectService projects;
     organizations = new OrganizationService(catalog);
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     defaultBranches = new DefaultBranches(catalog, cluster, federation);
- projects = new ProjectService(catalog, federation, closer, defaultBranches);
+    projects = new ProjectService(catalog, federation, closer, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(cluster, federation);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
@@ -98,10 +98,10 @@ private final ProjectService projects;
   }
 
   public DefaultBranches defaultBranches() {
- return defaultBranches;
- }
+    return defaultBranches;
+  }
 
- public ProtectionService protection() {
+  public ProtectionService protection() {
     return protection;
   }
 

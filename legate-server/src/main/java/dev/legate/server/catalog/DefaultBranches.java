@@ -1,8 +1,8 @@
 package dev.legate.server.catalog;
 
-import com.google.common.base.Splitter;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.base.Splitter;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
@@ -66,12 +66,18 @@ public final class DefaultBranches {
             && protectNewDefault(access, branch);
     try {
       catalog.execute(
-          access.principal().toActor(), CatalogCommand.newBuilder().setUpdateProject(update), requestId);
+          access.principal().toActor(),
+          CatalogCommand.newBuilder().setUpdateProject(update),
+          requestId);
     } catch (RefusedException e) {
       if (addedRule
-          && federation.execute(access.newCommand("").setUnprotectPattern(branch).build()).hasRefusal()) {
+          && federation
+              .execute(access.newCommand("").setUnprotectPattern(branch).build())
+              .hasRefusal()) {
         throw new OutcomeUnknownException(
-            "%s was protected, but did not become the default: %s".formatted(branch, e.getMessage()), e);
+            "%s was protected, but did not become the default: %s"
+                .formatted(branch, e.getMessage()),
+            e);
       }
       throw e;
     }
@@ -93,7 +99,7 @@ public final class DefaultBranches {
   }
 
   /** Returns whether it added a rule. Only a project without branches may name a missing one. */
- private boolean protectNewDefault(ProjectAccess access, String branch) {
+  private boolean protectNewDefault(ProjectAccess access, String branch) {
     checkName(branch);
     try (ProjectHandle project = cluster.read(access.projectId())) {
       ProjectView view = project.view();
@@ -102,11 +108,11 @@ public final class DefaultBranches {
         throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
       }
       if (view.isProtected(RefNames.BRANCH_PREFIX + branch)) {
- return false;
- }
- }
- protectBranch(access, branch, /* requestId= */ "");
- return true;
+        return false;
+      }
+    }
+    protectBranch(access, branch, /* requestId= */ "");
+    return true;
   }
 
   /** An established project gets only a conventional name, never someone's next topic branch. */
@@ -117,20 +123,29 @@ public final class DefaultBranches {
       }
     }
     List<String> createdBranches =
-        createdNames.stream().filter(this::isSharedBranch).map(RefNames::shortenBranch).sorted().toList();
+        createdNames.stream()
+            .filter(this::isSharedBranch)
+            .map(RefNames::shortenBranch)
+            .sorted()
+            .toList();
     if (createdBranches.isEmpty()) {
       return Optional.empty();
     }
     try (ProjectHandle project = cluster.read(access.projectId())) {
       ProjectView view = project.view();
-      if (hasBranch(view, catalog.syncView().requireProject(access.projectId()).getDefaultBranch())) {
+      if (hasBranch(
+          view, catalog.syncView().requireProject(access.projectId()).getDefaultBranch())) {
         return Optional.empty();
       }
       boolean firstPush =
           view.refs()
-              .listNames(RefNames.BRANCH_PREFIX, name -> !createdNames.contains(name) && isSharedBranch(name), 1)
+              .listNames(
+                  RefNames.BRANCH_PREFIX,
+                  name -> !createdNames.contains(name) && isSharedBranch(name),
+                  1)
               .isEmpty();
-      return Stream.concat(CONVENTIONAL_NAMES.stream(), firstPush ? createdBranches.stream() : Stream.empty())
+      return Stream.concat(
+              CONVENTIONAL_NAMES.stream(), firstPush ? createdBranches.stream() : Stream.empty())
           .filter(branch -> hasBranch(view, branch))
           .findFirst();
     }

@@ -80,7 +80,7 @@ final class ProjectRoutes {
         project,
         read,
         request -> responses.respondProject(request, 200, readCurrentProject(request)));
-    routes.patch(project, AccessRule.project(Permission.ADMIN), this::updateProject);
+    routes.patch(project, admin, this::updateProject);
     routes.delete(project, admin, this::deleteProject);
     routes.post(project + "/transfer", admin, this::transferProject);
     routes.get(

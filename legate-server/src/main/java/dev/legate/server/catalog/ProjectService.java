@@ -1,7 +1,5 @@
 package dev.legate.server.catalog;
 
-import static dev.legate.core.RefusedException.requireAccepted;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -11,12 +9,10 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
-import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.core.ref.Protection;
-import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -27,23 +23,26 @@ import dev.legate.server.auth.TokenScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.eclipse.jgit.lib.Repository;
 
 /** Projects, their settings and their grants. */
 public final class ProjectService {
   private final Catalog catalog;
   private final Federation federation;
   private final ProjectCloser closer;
- private final DefaultBranches defaultBranches;
+  private final DefaultBranches defaultBranches;
 
   /** A direct grant. {@code name} is a user's login or a team's slug. */
   public record Member(long id, String name, boolean team, Permission permission) {}
 
-  ProjectService(Catalog catalog, Federation federation, ProjectCloser closer, DefaultBranches defaultBranches) {
+  ProjectService(
+      Catalog catalog,
+      Federation federation,
+      ProjectCloser closer,
+      DefaultBranches defaultBranches) {
     this.catalog = catalog;
     this.federation = federation;
     this.closer = closer;
- this.defaultBranches = defaultBranches;
+    this.defaultBranches = defaultBranches;
   }
 
   /** Creates a project from the owner login, name, description, visibility and default branch. */
@@ -66,8 +65,8 @@ public final class ProjectService {
               .orElseGet(() -> catalog.view().requireProject(id));
       ProjectAccess access = new ProjectAccess(project, caller, Permission.ADMIN);
       if (!project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())) {
- defaultBranches.protectBranch(access, project.getDefaultBranch(), requestId);
- }
+        defaultBranches.protectBranch(access, project.getDefaultBranch(), requestId);
+      }
       return access;
     } catch (RefusedException e) {
       // A refusal promises that nothing happened, but the project is in the catalog by now.

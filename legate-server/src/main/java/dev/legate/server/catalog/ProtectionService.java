@@ -1,8 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.server.git.RefFormat;
-import dev.legate.core.ref.BranchPattern;
-import java.util.regex.Pattern;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
@@ -10,11 +7,14 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.RefFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The protection rules of branches and tags, which live in each project's own state. */
 public final class ProtectionService {
@@ -53,7 +53,10 @@ public final class ProtectionService {
     BranchPattern pattern = new BranchPattern(rule.getPattern());
     try (ProjectHandle handle = cluster.read(access.projectId())) {
       List<String> names =
-          handle.view().refs().listNames(pattern.getLiteralPrefix(), pattern::matches, MAX_LISTED_MATCH_COUNT + 1);
+          handle
+              .view()
+              .refs()
+              .listNames(pattern.getLiteralPrefix(), pattern::matches, MAX_LISTED_MATCH_COUNT + 1);
       return new Matches(
           names.stream().limit(MAX_LISTED_MATCH_COUNT).map(RefNames::shortenBranch).toList(),
           names.size() > MAX_LISTED_MATCH_COUNT);
@@ -74,7 +77,8 @@ public final class ProtectionService {
           Code.INVALID,
           "a rule with its required statuses is limited to %d bytes".formatted(MAX_RULE_BYTES));
     }
-    ProtectionRule.Builder normalized = rule.toBuilder().setPattern(normalizePattern(rule.getPattern()));
+    ProtectionRule.Builder normalized =
+        rule.toBuilder().setPattern(normalizePattern(rule.getPattern()));
     checkSyntax(normalized.getPattern());
     requireAccepted(
         federation.execute(access.newCommand(requestId).setProtect(normalized).build()));
@@ -83,10 +87,11 @@ public final class ProtectionService {
   public void deleteRule(ProjectAccess access, String pattern, String requestId) {
     access.require(Permission.ADMIN);
     requireAccepted(
-        federation.execute(access.newCommand(requestId).setUnprotectPattern(normalizePattern(pattern)).build()));
+        federation.execute(
+            access.newCommand(requestId).setUnprotectPattern(normalizePattern(pattern)).build()));
   }
 
-private static String normalizePattern(String pattern) {
+  private static String normalizePattern(String pattern) {
     return RefNames.shortenBranch(pattern.strip());
   }
 
@@ -97,7 +102,8 @@ private static String normalizePattern(String pattern) {
     if (text.startsWith("refs/") && !pattern.isForTags()) {
       throw new RefusedException(
           Code.INVALID,
-          "the pattern \"%s\" is outside refs/heads/ and refs/tags/, which are all that a rule can protect".formatted(text));
+          "the pattern \"%s\" is outside refs/heads/ and refs/tags/, which are all that a rule can protect"
+              .formatted(text));
     }
     if (OTHER_SYNTAX.matcher(masked).find()
         || !RefFormat.isValidName(RefNames.BRANCH_PREFIX + masked.replace('?', 'x'))) {

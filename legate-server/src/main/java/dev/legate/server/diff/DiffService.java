@@ -84,7 +84,8 @@ public final class DiffService {
     TreeDiff oldDiff = diffTrees(reader, oldTrees);
     TreeDiff newDiff = diffTrees(reader, newTrees);
     if (newBase == null || oldDiff.truncated() || newDiff.truncated()) {
-      return new TreeDiff(newDiff.files().stream().map(FileDiff::markAgainstBase).toList(), newDiff.truncated());
+      return new TreeDiff(
+          newDiff.files().stream().map(FileDiff::markAgainstBase).toList(), newDiff.truncated());
     }
     return computeIfAbsent(
         new RevisionPair(oldTrees, newTrees),
@@ -96,7 +97,8 @@ public final class DiffService {
           TreeFilter paths = new DecodedPathFilter(filter.touchedPaths());
           TreeDiff headDiff = new TreeDiffer(reader).diffTrees(heads.base(), heads.head(), paths);
           TreeDiff baseDiff = new TreeDiffer(reader).diffTrees(oldTrees.base(), newBase, paths);
-          return new TreeDiff(filter.apply(headDiff, baseDiff), headDiff.truncated() || baseDiff.truncated());
+          return new TreeDiff(
+              filter.apply(headDiff, baseDiff), headDiff.truncated() || baseDiff.truncated());
         });
   }
 

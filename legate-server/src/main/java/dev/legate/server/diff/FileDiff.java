@@ -9,7 +9,8 @@ import java.util.function.ToIntFunction;
  * @param againstBase whether, in a diff between two revisions, the old side is the base of the new
  *     revision instead of the head of the old one
  */
-public record FileDiff(FileChange change, Content content, List<LineEdit> edits, boolean againstBase) {
+public record FileDiff(
+    FileChange change, Content content, List<LineEdit> edits, boolean againstBase) {
   /** Only {@link #TEXT} has edits. A submodule is one line of text that names its commit. */
   public enum Content {
     TEXT,

@@ -1,14 +1,13 @@
 package dev.legate.server.diff;
 
-import java.util.TreeMap;
 import dev.legate.server.diff.FileDiff.Content;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.jspecify.annotations.Nullable;
 
@@ -110,10 +109,12 @@ final class RebaseFilter {
     FileChange expected = upstream.change();
     boolean hasContent =
         isText(upstream)
-            ? marked.edits().stream().filter(LineEdit::fromRebase).count() == upstream.edits().size()
+            ? marked.edits().stream().filter(LineEdit::fromRebase).count()
+                == upstream.edits().size()
             : change.newId().equals(expected.newId());
     return hasContent
-        && (expected.oldMode().equals(expected.newMode()) || change.newMode().equals(expected.newMode()))
+        && (expected.oldMode().equals(expected.newMode())
+            || change.newMode().equals(expected.newMode()))
         && (expected.type() == ChangeType.MODIFY || hasSameTypeAndPaths(marked, upstream));
   }
 
@@ -129,7 +130,8 @@ final class RebaseFilter {
   }
 
   private static boolean hasSameTypeAndPaths(FileDiff left, FileDiff right) {
-    return left.change().type() == right.change().type() && listPaths(left).equals(listPaths(right));
+    return left.change().type() == right.change().type()
+        && listPaths(left).equals(listPaths(right));
   }
 
   private static String getBasePath(Map<String, FileDiff> revisionFiles, String headPath) {

@@ -1,8 +1,8 @@
 package dev.legate.server.git;
 
-import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
+import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
@@ -21,7 +21,7 @@ public final class GitModule {
       Federation federation,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
- DefaultBranches defaultBranches,
+      DefaultBranches defaultBranches,
       MeterRegistry meters) {
     CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
     FunctionCounter.builder(
@@ -36,7 +36,15 @@ public final class GitModule {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
     pushes =
-        new PushService(cluster, federation, uploads, rescueNotices, defaultBranches, listings, admission, meters);
+        new PushService(
+            cluster,
+            federation,
+            uploads,
+            rescueNotices,
+            defaultBranches,
+            listings,
+            admission,
+            meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.util.stream.Collectors;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,10 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
   }
 
   Set<String> listCreatedNames() {
-    return commands.stream().filter(RefCommand::isCreation).map(RefCommand::name).collect(Collectors.toSet());
+    return commands.stream()
+        .filter(RefCommand::isCreation)
+        .map(RefCommand::name)
+        .collect(Collectors.toSet());
   }
 
   boolean isAtomic() {

@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -11,6 +10,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.Quarantine;
@@ -40,7 +40,7 @@ public final class PushService {
   private final Federation federation;
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
- private final DefaultBranches defaultBranches;
+  private final DefaultBranches defaultBranches;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final PushAttempts attempts;
@@ -53,7 +53,7 @@ public final class PushService {
       Federation federation,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
- DefaultBranches defaultBranches,
+      DefaultBranches defaultBranches,
       RefListingCache listings,
       AdmissionControl admission,
       MeterRegistry meters) {
@@ -61,7 +61,7 @@ public final class PushService {
     this.federation = federation;
     this.uploads = uploads;
     this.rescueNotices = rescueNotices;
- this.defaultBranches = defaultBranches;
+    this.defaultBranches = defaultBranches;
     this.listings = listings;
     this.admission = admission;
     attempts = new PushAttempts(cluster, federation);
@@ -122,7 +122,7 @@ public final class PushService {
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
     report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));
- report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
+    report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
     report.writeTo(output);
   }
 

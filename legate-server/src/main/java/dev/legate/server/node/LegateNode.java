@@ -116,7 +116,13 @@ public final class LegateNode implements AutoCloseable {
             new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
     GitModule git =
         new GitModule(
-            config.git(), cluster, federation, reviews.services().uploads(), rescueNotices, catalog.defaultBranches(), meters);
+            config.git(),
+            cluster,
+            federation,
+            reviews.services().uploads(),
+            rescueNotices,
+            catalog.defaultBranches(),
+            meters);
     WebhookModule webhooks =
         closeOnStop(
             new WebhookModule(

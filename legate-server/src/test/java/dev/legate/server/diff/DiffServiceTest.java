@@ -1,6 +1,5 @@
 package dev.legate.server.diff;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -180,7 +180,9 @@ class DiffServiceTest {
     Map<String, String> head = Map.of("a", TEXT.replace("line 9;", "ours"));
     String upstream = TEXT.replace("line 9;", "theirs").replace("line 35;", "fix");
 
-    assertThat(listChangedLines(createRange(Map.of("a", TEXT), head), createRange(Map.of("a", upstream), head)))
+    assertThat(
+            listChangedLines(
+                createRange(Map.of("a", TEXT), head), createRange(Map.of("a", upstream), head)))
         .containsExactly("theirs", "ours", "fix", "line 35;");
   }
 
@@ -200,7 +202,12 @@ class DiffServiceTest {
 
       assertThat(diffs.diffRevisions(reader, createRange(base, head), second).files())
           .as("target=%s", upstream.keySet())
-          .containsExactly(diffs.diffCommits(reader, createRange(upstream, base)).files().getFirst().markAgainstBase());
+          .containsExactly(
+              diffs
+                  .diffCommits(reader, createRange(upstream, base))
+                  .files()
+                  .getFirst()
+                  .markAgainstBase());
     }
   }
 
@@ -217,18 +224,27 @@ class DiffServiceTest {
   @Property(seed = "1", tries = 200)
   void showsEveryEditThatTheOldRevisionDidNotMake(@ForAll Random random) throws IOException {
     List<List<String>> versions =
-        Stream.generate(() -> Stream.of(5, 15, 25).map(line -> line + "=" + random.nextInt(3)).toList())
+        Stream.generate(
+                () -> Stream.of(5, 15, 25).map(line -> line + "=" + random.nextInt(3)).toList())
             .limit(4)
             .toList();
     List<Map<String, String>> trees =
         versions.stream()
-            .map(lines -> Map.of("a", TEXT.replace("line 5;", lines.get(0)).replace("line 15;", lines.get(1)).replace("line 25;", lines.get(2))))
+            .map(lines ->
+                Map.of(
+                    "a",
+                    TEXT.replace("line 5;", lines.get(0))
+                        .replace("line 15;", lines.get(1))
+                        .replace("line 25;", lines.get(2))))
             .toList();
     for (int index = 0; index < 3; index++) {
       List<String> oldEdit = List.of(versions.get(0).get(index), versions.get(1).get(index));
       List<String> newEdit = List.of(versions.get(2).get(index), versions.get(3).get(index));
       if (!newEdit.equals(oldEdit) && !newEdit.getFirst().equals(newEdit.getLast())) {
-        assertThat(listChangedLines(createRange(trees.get(0), trees.get(1)), createRange(trees.get(2), trees.get(3))))
+        assertThat(
+                listChangedLines(
+                    createRange(trees.get(0), trees.get(1)),
+                    createRange(trees.get(2), trees.get(3))))
             .contains(newEdit.getLast());
       }
     }

@@ -5,6 +5,11 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.ClusterDescriptor;
 import dev.legate.cli.local.Polling;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SyntheticCommit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +91,22 @@ public sealed class ClusterClient permits TestCluster {
     TestUser lastUser = writers.length == 0 ? owner : writers[writers.length - 1];
     awaitOnReadyNodes(lastUser, project.apiPath(""), _ -> true);
     awaitConvergence();
+    return project;
+  }
+
+  /** Also pushes main, so that the next new branch does not become the protected default. */
+  public TestProject createProjectWithMain(TestUser owner, TestUser... writers) {
+    TestProject project = createProject(owner, writers);
+    PackBuilder pack = new PackBuilder();
+    SyntheticCommit root = SyntheticCommit.createRoot(pack, "README.md", new byte[0], "Start");
+    try {
+      primary()
+          .smartHttp(owner, project)
+          .push(RefCommand.create("refs/heads/main", root.id()), pack.build())
+          .requireAcknowledged();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return project;
   }
 

@@ -20,7 +20,7 @@ class BacklogTest {
     // With more nodes, a change of leader can send a file again to another one.
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestUser user = cluster.createUser("asha");
-      TestProject project = cluster.createProject(user);
+      TestProject project = cluster.createProjectWithMain(user);
       cluster.cutLinkAndAwaitDetection();
       new TrackedBranch(user, project, "bangalore/data")
           .tryPush(cluster.replica(), 12 << 20)
@@ -48,7 +48,8 @@ class BacklogTest {
             .start()) {
       TestSite bangalore = cluster.replica();
       TestUser user = cluster.createUser("asha");
-      TrackedBranch branch = new TrackedBranch(user, cluster.createProject(user), "bangalore/data");
+      TrackedBranch branch =
+          new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data");
       cluster.cutLinkAndAwaitDetection();
       branch.tryPush(bangalore, PACK_BYTES).requireAcknowledged();
 

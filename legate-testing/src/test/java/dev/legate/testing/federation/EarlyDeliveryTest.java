@@ -22,7 +22,7 @@ class EarlyDeliveryTest {
   private final TestCluster cluster = TestCluster.shared();
   private final TestUser lena = cluster.createUser("lena");
   private final TestUser asha = cluster.createUser("asha");
-  private final TestProject project = cluster.createProject(lena, asha);
+  private final TestProject project = cluster.createProjectWithMain(lena, asha);
 
   @TempDir Path directory;
   @AutoClose private WebhookReceiver receiver;

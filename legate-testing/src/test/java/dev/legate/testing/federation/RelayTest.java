@@ -25,7 +25,7 @@ class RelayTest {
       TestUser user = cluster.createUser("asha");
       // One project in each shard.
       List<TestProject> projects =
-          Stream.generate(() -> cluster.createProject(user)).limit(3).toList();
+          Stream.generate(() -> cluster.createProjectWithMain(user)).limit(3).toList();
       List<TrackedBranch> branches = new ArrayList<>();
       for (TestSite site : cluster.sites()) {
         projects.forEach(

@@ -17,7 +17,7 @@ class RepeatedRequestTest {
   private final TestCluster cluster = TestCluster.shared();
   private final TestSite bangalore = cluster.replica();
   private final TestUser user = cluster.createUser("asha");
-  private final TestProject project = cluster.createProject(user);
+  private final TestProject project = cluster.createProjectWithMain(user);
 
   private record Request(
       String method, String path, Map<String, String> body, int expectedStatus) {}

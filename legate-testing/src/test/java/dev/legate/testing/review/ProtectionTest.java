@@ -1,7 +1,6 @@
 package dev.legate.testing.review;
 
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
-import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
@@ -33,7 +32,8 @@ class ProtectionTest {
 
   @Test
   void patternsProtectWhatTheSettingsPageLists() {
-    List<String> refs = List.of("refs/heads/qa/a", "refs/heads/release-1.x", "refs/heads/v2.x", "refs/tags/v1");
+    List<String> refs =
+        List.of("refs/heads/qa/a", "refs/heads/release-1.x", "refs/heads/v2.x", "refs/tags/v1");
     refs.forEach(ref -> fixture.push(replica, "HEAD:" + ref));
     for (String pattern : List.of("qa/**/*", "release-[0-9]*", "refs/heads/v?.x", "refs/tags/v*")) {
       putRule(pattern).requireSuccess();
@@ -44,8 +44,10 @@ class ProtectionTest {
       assertThat(pushAsWriter(fixture.project, "HEAD:" + ref).stderr()).contains("is protected");
       assertThat(fixture.tryPush(replica, ":" + ref).stderr()).contains("cannot be deleted");
     }
-    assertThat(fixture.tryPush(replica, "HEAD:refs/tags/v1").stderr()).contains("cannot be force-pushed");
-    assertThat(pushAsWriter(fixture.project, "HEAD:refs/tags/v2").stderr()).contains("is protected");
+    assertThat(fixture.tryPush(replica, "HEAD:refs/tags/v1").stderr())
+        .contains("cannot be force-pushed");
+    assertThat(pushAsWriter(fixture.project, "HEAD:refs/tags/v2").stderr())
+        .contains("is protected");
     pushAsWriter(fixture.project, "HEAD:refs/tags/nightly").requireSuccess();
     WebSession browser = WebSession.signIn(replica.url(), fixture.asha.token());
     assertThat(browser.get("/" + fixture.project.fullName() + "/settings/protection").body())
@@ -55,8 +57,21 @@ class ProtectionTest {
   @Test
   void refusesPatternsThatWouldProtectNothing() {
     for (String pattern :
-        List.of("main, develop", "main,develop", "{main,develop}", "main|develop", "^main$", "!main",
-            "release/.*", "v[0-9", "v[]", "v[0-9]+", "v[[:digit:]]", "refs/notes/*", "refs/tags", "a..b")) {
+        List.of(
+            "main, develop",
+            "main,develop",
+            "{main,develop}",
+            "main|develop",
+            "^main$",
+            "!main",
+            "release/.*",
+            "v[0-9",
+            "v[]",
+            "v[0-9]+",
+            "v[[:digit:]]",
+            "refs/notes/*",
+            "refs/tags",
+            "a..b")) {
       assertRefused(putRule(pattern), 422, "the pattern");
     }
   }
@@ -83,7 +98,10 @@ class ProtectionTest {
     String path = fixture.project.apiPath("");
     assertRefused(api.send("PATCH", path, Map.of("default_branch", "next")), 422, "does not exist");
     pushAsWriter(fixture.project, "HEAD:refs/heads/next").requireSuccess();
-    assertRefused(api.send("PATCH", path, Map.of("default_branch", "next", "name", "not valid")), 422, "name");
+    assertRefused(
+        api.send("PATCH", path, Map.of("default_branch", "next", "name", "not valid")),
+        422,
+        "name");
     assertThat(api.get(path + "/branches/next").path("protected").asBoolean()).isFalse();
 
     api.send("PATCH", path, Map.of("default_branch", "next")).requireSuccess();
@@ -92,7 +110,10 @@ class ProtectionTest {
   }
 
   private RestResponse putRule(String pattern) {
-    return api.send("PUT", fixture.project.apiPath("/branches/" + RestClient.encode(pattern) + "/protection"), Map.of());
+    return api.send(
+        "PUT",
+        fixture.project.apiPath("/branches/" + RestClient.encode(pattern) + "/protection"),
+        Map.of());
   }
 
   private ProcessResult pushAsWriter(TestProject project, String refspec) {

@@ -1,7 +1,6 @@
 package dev.legate.server.web.project;
 
 import com.google.common.collect.Maps;
-import dev.legate.server.catalog.ProtectionService.Matches;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
@@ -11,6 +10,7 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.catalog.ProtectionService;
+import dev.legate.server.catalog.ProtectionService.Matches;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
@@ -110,7 +110,9 @@ public final class SettingsPages {
 
   private void showRules(RequestContext request) {
     Map<ProtectionRule, Matches> rules =
-        Maps.toMap(protection.listRules(request.access()), rule -> protection.listMatches(request.access(), rule));
+        Maps.toMap(
+            protection.listRules(request.access()),
+            rule -> protection.listMatches(request.access(), rule));
     pages.render(request, "project/protection", Map.of("rules", rules));
   }
 

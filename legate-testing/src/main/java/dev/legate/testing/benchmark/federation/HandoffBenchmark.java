@@ -47,7 +47,7 @@ public final class HandoffBenchmark extends FederationBenchmark {
     TestUser user = cluster.createUser("developer");
     // A server paces a user with many requests in progress.
     TestUser colleague = cluster.createUser("colleague");
-    TestProject project = cluster.createProject(user, colleague);
+    TestProject project = cluster.createProjectWithMain(user, colleague);
     List<TrackedBranch> moving =
         Parallel.map(branchCount, index -> new TrackedBranch(user, project, "moving-" + index));
     List<TrackedBranch> stable =

@@ -66,7 +66,7 @@ public final class SharedBranchBenchmark extends FederationBenchmark {
   @Override
   void runScenario(TestCluster cluster) {
     TestUser user = cluster.createUser("developer");
-    TestProject project = cluster.createProject(user);
+    TestProject project = cluster.createProjectWithMain(user);
     for (Traffic traffic : Traffic.values()) {
       String name = traffic.name().toLowerCase(Locale.ROOT).replace('_', '-');
       List<TrackedBranch> branches =
