@@ -23,8 +23,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The data directories of two one-node sites in a ZIP file, with what they must contain. Each
- * released format version keeps one, which every later release has to open.
+ * The data directories of two sites in a ZIP file, with what they must contain. Each released
+ * format version keeps one, which every later release has to open. The nodes were killed, and some
+ * had not applied the last writes.
  *
  * @param refs the refs at the replica, whose last writes have not reached the primary
  */
@@ -36,6 +37,7 @@ public record StoredDataSet(
   static final String LFS_PATH = "model.bin";
   static final String LFS_CONTENT = "Stored outside Git";
 
+  private static final String DATABASE_DIRECTORY = "store/database";
   private static final String MANIFEST = "manifest.json";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -44,17 +46,16 @@ public record StoredDataSet(
     Path directory = Files.createTempDirectory("legate");
     try (TestCluster cluster =
             TestCluster.builder()
-                .nodesPerSite(1)
                 .parentDirectory(directory)
                 .config("storage.repackObjectCount", 6)
                 .start();
         FileSystem archive =
             FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
       StoredDataSet dataSet = populate(cluster, directory.resolve("clone"));
-      cluster.local().stop();
       Files.write(archive.getPath(MANIFEST), MAPPER.writeValueAsBytes(dataSet));
       for (TestNode node : cluster.nodes()) {
-        LocalFiles.copyRecursively(node.dataDirectory(), archive.getPath("/" + node.site()));
+        deleteNativeLibrary(node);
+        LocalFiles.copyRecursively(node.dataDirectory(), archive.getPath("/" + node.name()));
       }
     } finally {
       LocalFiles.deleteRecursively(directory);
@@ -64,10 +65,10 @@ public record StoredDataSet(
   /** Replaces the data of a cluster that has not been started. */
   static StoredDataSet install(Path archiveFile, LocalCluster cluster) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
-      for (String site : SITES) {
-        Path dataDirectory = cluster.getDirectory().dataDirectory(site + "-1");
+      for (TestNode node : new ClusterClient(cluster.getDescriptor()).nodes()) {
+        Path dataDirectory = node.dataDirectory();
         LocalFiles.deleteRecursively(dataDirectory);
-        LocalFiles.copyRecursively(archive.getPath(site), dataDirectory);
+        LocalFiles.copyRecursively(archive.getPath(node.name()), dataDirectory);
       }
       StoredDataSet dataSet =
           MAPPER.readValue(Files.readAllBytes(archive.getPath(MANIFEST)), StoredDataSet.class);
@@ -99,6 +100,15 @@ public record StoredDataSet(
             () -> cluster.nodes().stream().allMatch(StoredDataSet::hasPackFile)),
         "No repack ran");
 
+    TestNode unappliedNode = cluster.replica().node(1);
+    cluster.process(unappliedNode).kill();
+    Path database = unappliedNode.dataDirectory().resolve(DATABASE_DIRECTORY);
+    Path oldDatabase = directory.resolveSibling("old-database");
+    LocalFiles.copyRecursively(database, oldDatabase);
+    cluster.recoverFromFaults();
+    cluster.sites().forEach(site -> cluster.process(site.node(2)).kill());
+    cluster.createUser("ravi");
+
     cluster.cutLinkAndAwaitDetection();
     git.commitFile(LFS_PATH, LFS_CONTENT, "Add a model");
     git.run("push", "--push-option=review.create", "origin", "HEAD:refs/heads/" + BRANCH);
@@ -106,7 +116,21 @@ public record StoredDataSet(
         .replica()
         .api(user)
         .post(project.apiPath("/issues/1/comments"), Map.of("body", COMMENT));
-    return new StoredDataSet(cluster.admin().token(), user, project, git.listRemoteRefs("origin"));
+    Map<String, String> refs = git.listRemoteRefs("origin");
+
+    // This node has the last writes only in its log, and the third node lacks them.
+    cluster.local().kill();
+    LocalFiles.deleteRecursively(database);
+    LocalFiles.copyRecursively(oldDatabase, database);
+    return new StoredDataSet(cluster.admin().token(), user, project, refs);
+  }
+
+  /** A killed node leaves its copy of RocksDB's library behind. */
+  private static void deleteNativeLibrary(TestNode node) throws IOException {
+    try (var libraries =
+        Files.newDirectoryStream(node.dataDirectory().resolve(DATABASE_DIRECTORY), "librocksdb*")) {
+      libraries.forEach(LocalFiles::deleteRecursively);
+    }
   }
 
   private static boolean hasPackFile(TestNode node) {

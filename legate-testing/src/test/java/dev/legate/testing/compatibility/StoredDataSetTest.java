@@ -8,6 +8,7 @@ import dev.legate.cli.local.LocalCluster;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ class StoredDataSetTest {
     ClusterSpec spec =
         new ClusterSpec(
             StoredDataSet.SITES,
-            1,
+            3,
             0,
             List.of(),
             false,
@@ -43,7 +44,21 @@ class StoredDataSetTest {
 
       for (TestSite site : cluster.sites()) {
         assertHasDataAndTakesWrites(site, dataSet);
+        for (TestNode node : site.nodes()) {
+          assertThat(
+                  node.api(dataSet.user())
+                      .get(dataSet.project().apiPath("/issues/1/comments"))
+                      .findValuesAsText("body"))
+              .containsExactly(StoredDataSet.COMMENT);
+        }
       }
+      // Nodes that were behind copy the state instead of evaluating old commands by new rules.
+      for (TestNode node : cluster.replica().nodes().subList(1, 3)) {
+        assertThat(cluster.sumMetric(node, "legate_cluster_snapshots_installed_total"))
+            .isPositive();
+      }
+      cluster.awaitConvergence();
+      cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
     } finally {
       local.kill();
     }
@@ -65,11 +80,6 @@ class StoredDataSetTest {
     assertThat(git.listRemoteRefs("origin")).containsAllEntriesOf(dataSet.refs());
     assertThat(git.directory().resolve(StoredDataSet.LFS_PATH))
         .hasContent(StoredDataSet.LFS_CONTENT);
-    assertThat(
-            site.api(dataSet.user())
-                .get(dataSet.project().apiPath("/issues/1/comments"))
-                .findValuesAsText("body"))
-        .containsExactly(StoredDataSet.COMMENT);
     assertThat(PushReport.parseReviewNumbers(output)).hasSize(1).doesNotContain(1);
   }
 }
