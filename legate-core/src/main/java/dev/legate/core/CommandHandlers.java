@@ -2,6 +2,7 @@ package dev.legate.core;
 
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
@@ -44,7 +45,15 @@ final class CommandHandlers {
       case GRANT_LEASE ->
           Leases.grant(
               context, command.getGrantLease().getScope(), command.getGrantLease().getSite());
-      case RECALL_SCOPE -> Leases.recall(context, command.getRecallScope());
+      case LEND_LEASE ->
+          Leases.lend(context, command.getLendLease().getScope(), command.getLendLease().getSite());
+      case RECALL_SCOPES ->
+          command.getRecallScopes().getScopesList().forEach(scope -> Leases.recall(context, scope));
+      case PLACE_SCOPES ->
+          command
+              .getPlaceScopes()
+              .getScopesList()
+              .forEach(scope -> Placement.advanceMove(context, scope));
       case RELEASE_SCOPE -> Leases.release(context, command.getReleaseScope());
       case PIN_LEASE -> Leases.pin(context, command.getPinLease());
       case RESERVE_NUMBERS ->
@@ -78,7 +87,7 @@ final class CommandHandlers {
   }
 
   private static CommandContext requireOpen(CommandContext context) {
-    if (context.requireSite(context.view().state().getPrimary()).getClosed()) {
+    if (context.view().isClosed()) {
       throw new RefusedException(Code.PROJECT_CLOSED, "the project is archived and read-only");
     }
     return context;

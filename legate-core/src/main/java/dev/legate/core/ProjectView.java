@@ -83,6 +83,11 @@ public final class ProjectView {
     return state().getPrimary().equals(site);
   }
 
+  /** Returns whether the primary has asked every site to stop writing. */
+  public boolean isClosed() {
+    return findSite(state().getPrimary()).filter(SiteState::getClosed).isPresent();
+  }
+
   /** Returns whether every site that is not retired has confirmed that it stopped writing. */
   public boolean isClosedEverywhere() {
     return exists()

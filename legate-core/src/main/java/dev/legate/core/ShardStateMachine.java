@@ -13,7 +13,9 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.EarlyRecords;
@@ -48,7 +50,7 @@ public final class ShardStateMachine {
   public Outcome apply(WriteBuffer buffer, Command command) {
     WriteBuffer transaction = new WriteBuffer(buffer);
     try {
-      Outcome outcome = evaluate(transaction, command);
+      Outcome outcome = endReviewLoans(transaction, command, evaluate(transaction, command));
       transaction.writeTo(buffer);
       return outcome;
     } catch (RefusedException e) {
@@ -157,6 +159,31 @@ public final class ShardStateMachine {
     records.addAll(
         runHandler(tables, response, context -> Leases.answerRecalls(context, changes)).records());
     return accept(records, outcome.storesObjects());
+  }
+
+  /** Adds a record for each review that {@code outcome} has reunited with its source branch. */
+  private Outcome endReviewLoans(WriteBuffer buffer, Command command, Outcome outcome) {
+    boolean changesOwners =
+        outcome.records().stream()
+            .flatMap(logged -> logged.record().getChangesList().stream())
+            .anyMatch(change -> change.hasLease() || change.hasSite() || change.hasEarlyRecord());
+    MutableTables tables = new MutableTables(buffer, command.getProjectId());
+    ProjectView view = new ProjectView(tables, site);
+    // Both a recovery and a reopening end with a change of a site.
+    if (!changesOwners || command.getApplyRecord().getRecovering() || view.isClosed()) {
+      return outcome;
+    }
+    List<LoggedRecord> records = new ArrayList<>(outcome.records());
+    long timeMillis = Math.max(command.getTimeMillis(), records.getLast().record().getTimeMillis());
+    for (Review review : ReviewLoans.listReturnedReviews(view)) {
+      Command response =
+          newResponse(command, timeMillis)
+              .setActor(ReviewLoans.getEndingActor(view, review))
+              .build();
+      records.addAll(
+          runHandler(tables, response, context -> ReviewLoans.endLoan(context, review)).records());
+    }
+    return new Outcome(outcome.result(), records, outcome.storesObjects());
   }
 
   /** Returns the command under which this site writes its response to a peer's records. */

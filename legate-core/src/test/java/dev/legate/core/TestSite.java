@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.ApplyRecord;
@@ -137,6 +138,20 @@ public final class TestSite {
     return Command.newBuilder()
         .setAcknowledge(
             Acknowledge.newBuilder().setPeer(name).setApplied(view().log().getApplied()));
+  }
+
+  /** Exchanges all records with {@code replica}, and moves every lease to its desired owner. */
+  public void reconcileLeases(TestSite replica) {
+    Command.Builder command = Command.newBuilder();
+    do {
+      deliverTo(replica);
+      replica.deliverTo(this);
+      deliverTo(replica);
+      command
+          .getPlaceScopesBuilder()
+          .clearScopes()
+          .addAllScopes(Placement.planMoves(view()).stream().map(Placement.Move::scope).toList());
+    } while (accept(command).getSequence() > 0);
   }
 
   public void deliverTo(TestSite receiver) {

@@ -58,8 +58,11 @@ public interface Federation {
    */
   CommandResult execute(Command command);
 
-  /** Makes {@code site} the owner of {@code scope}, and returns when this site has applied that. */
-  void moveLease(long projectId, String scope, String site);
+  /**
+   * Makes this site the owner of {@code scope} for one request, or refuses. The scope returns to
+   * its owner in the background.
+   */
+  void borrowLease(long projectId, String scope);
 
   /** Makes a project of the catalog writable, and returns when it is at this site. Idempotent. */
   void initializeProject(long projectId);

@@ -20,6 +20,7 @@ import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.placement.ActivityObserver;
 import dev.legate.federation.placement.LeaseDefaults;
+import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
@@ -53,6 +54,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final PersonalScopes personalScopes;
   private final ActivityObserver activity;
   private final LeaseDefaults leaseDefaults;
+  private final LeaseReconciler leaseReconciler;
   private final SiteMonitor monitor;
   private final SiteVerifier verifier;
   private final SiteRecovery recovery;
@@ -87,13 +89,16 @@ public final class FederationNode implements Federation, AutoCloseable {
     activity = new ActivityObserver(site, router, meters);
     leaseDefaults = new LeaseDefaults(site, links, calls, router);
 
+    leaseReconciler = new LeaseReconciler(site, links, leaseSteps);
     DigestExchange digests = new DigestExchange(site, transport);
     monitor = new SiteMonitor(site, links, streams, meters);
     verifier = new SiteVerifier(site, links, digests, meters);
     recovery = new SiteRecovery(site, transport, digests, meters);
     membership = new SiteMembership(site, links, recovery, initializer);
 
-    List.of(watcher, streams, handoffs, activity).forEach(cluster::addRecordListener);
+    List.of(watcher, streams, handoffs, activity, leaseReconciler)
+        .forEach(cluster::addRecordListener);
+    cluster.addLeadershipListener(leaseReconciler::onLeadershipChanged);
     cluster.addLeadershipListener((_, _) -> streams.startScans());
   }
 
@@ -105,6 +110,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     initializer.start();
     activity.start();
     leaseDefaults.start();
+    leaseReconciler.start();
     monitor.start();
     verifier.start();
     recovery.start();
@@ -184,8 +190,8 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public void moveLease(long projectId, String scope, String newOwner) {
-    router.moveLease(projectId, scope, newOwner);
+  public void borrowLease(long projectId, String scope) {
+    router.borrowLease(projectId, scope);
   }
 
   @Override

@@ -50,7 +50,12 @@ public final class Handoff {
                         && hasMajority(context.view().refs().getState(name), writer)));
     if (due) {
       boolean stable = unused || tenureMillis >= requiredTenureMillis * STABLE_TENURE_FACTOR;
-      Leases.setRow(context, name, writer, stable ? 0 : lease.getHandoffCount() + 1);
+      Leases.setRow(
+          context,
+          Lease.newBuilder()
+              .setScope(name)
+              .setSite(writer)
+              .setHandoffCount(stable ? 0 : lease.getHandoffCount() + 1));
     }
   }
 

@@ -16,6 +16,9 @@ public final class LeaseView {
   static final Table<Lease> ROWS = Table.ofMessages(0x05, Lease.parser());
   static final Table<LeasePin> PINS = Table.ofMessages(0x06, LeasePin.parser());
 
+  /** The scopes whose row has a home site. */
+  static final Table<String> LOANS = Table.ofStrings(0x10);
+
   private final Tables tables;
   private final String primary;
 
@@ -59,6 +62,19 @@ public final class LeaseView {
   /** Visits the rows whose scope starts with {@code prefix} until the visitor returns false. */
   public void scanRows(String prefix, Predicate<Lease> visitor) {
     tables.scan(ROWS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);
+  }
+
+  /** Returns the row of exactly this scope if the scope is on loan. */
+  public Optional<Lease> findLoan(String scope) {
+    return findRow(scope).filter(row -> !row.getHomeSite().isEmpty());
+  }
+
+  List<String> listScopesOnLoan() {
+    return tables.list(LOANS, Key.EMPTY);
+  }
+
+  Optional<LeasePin> findExactPin(String scope) {
+    return tables.find(PINS, Key.of(scope));
   }
 
   /** Returns the narrowest pin that covers {@code name}. */

@@ -15,62 +15,70 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewLoans;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Grants, recalls and releases. Only a scope's owner sets its row, and each step sets exactly one
  * row, so steps that different sites take concurrently commute.
+ *
+ * <p>Only a grant moves a scope permanently. A scope that moves because a request needs it is on
+ * loan, and {@link Placement} returns it whatever becomes of that request.
  */
 public final class Leases {
   private Leases() {}
 
-  /** Gives a scope that the primary owns to {@code site}. */
+  /** Gives {@code scope} to {@code site}. An administrator's grant takes the scope's pin along. */
   public static void grant(CommandContext context, String scope, String site) {
+    context.requirePrimary("the lease table");
+    ProjectView view = context.view();
+    requireIndependentScope(view, scope);
+    context.requireSite(site);
+    Lease current = view.leases().findLongestMatch(scope);
+    boolean granted =
+        current.getSite().equals(site)
+            && current.getHomeSite().isEmpty()
+            && (current.getScope().equals(scope) || !site.equals(context.site()));
+    if (!granted) {
+      requireTransferable(view, scope, site);
+      setRow(context, scope, site);
+    }
+    if (context.actor().getAdmin()) {
+      view.leases()
+          .findExactPin(scope)
+          .ifPresent(pin -> pin(context, pin.toBuilder().setSite(site).build()));
+    }
+  }
+
+  /** Gives {@code scope} to {@code site} for the duration of one request. */
+  public static void lend(CommandContext context, String scope, String site) {
     context.requirePrimary("the lease table");
     requireValidScope(context.view(), scope);
     context.requireSite(site);
-    Lease current = context.view().leases().findLongestMatch(scope);
-    if (!current.getSite().equals(context.site())) {
-      if (current.getSite().equals(site)) {
-        return;
-      }
-      throw RefusedException.forRequiredLeases(
-          List.of(scope), "%s must first be recalled from %s".formatted(scope, current.getSite()));
+    if (!Scopes.getOwner(context.view(), scope).equals(site)) {
+      requireTransferable(context.view(), scope, site);
+      transferLoan(context, scope, site);
     }
-    if (site.equals(context.site())) {
-      if (current.getScope().equals(scope)) {
-        return;
-      }
-    } else {
-      Optional<BranchPattern> blocking = Protection.findPatternBlockingGrant(context.view(), scope);
-      if (blocking.isPresent()) {
-        throw new RefusedException(
-            Code.FORBIDDEN,
-            "%s stays at the primary because the pattern %s protects names in it"
-                .formatted(scope, blocking.get().pattern()));
-      }
-    }
-    setRow(context, scope, site);
   }
 
   /** Asks the replica that owns {@code scope} to release it. */
   public static void recall(CommandContext context, String scope) {
     context.requirePrimary("the lease table");
     requireValidScope(context.view(), scope);
-    String owner = context.view().leases().getOwner(scope);
+    String owner = Scopes.getOwner(context.view(), scope);
     if (!owner.equals(context.site())) {
       context.emit(
           Change.newBuilder().setLeaseRecalled(Lease.newBuilder().setScope(scope).setSite(owner)));
     }
   }
 
-  /** Returns {@code scope} to the primary, if this site is a replica and owns it. */
+  /** Lends {@code scope} to the primary, if this site is a replica and owns it. */
   public static void release(CommandContext context, String scope) {
     ProjectView view = context.view();
-    requireValidScope(view, scope);
-    if (!view.isPrimary() && view.leases().getOwner(scope).equals(context.site())) {
-      setRow(context, scope, view.state().getPrimary());
+    if (!view.isPrimary() && Scopes.getOwner(view, scope).equals(context.site())) {
+      requireValidScope(view, scope);
+      transferLoan(context, scope, view.state().getPrimary());
     }
   }
 
@@ -85,15 +93,15 @@ public final class Leases {
 
   public static void pin(CommandContext context, LeasePin pin) {
     context.requirePrimary("the lease table");
-    requireValidScope(context.view(), pin.getScope());
+    requireIndependentScope(context.view(), pin.getScope());
     if (!pin.getSite().isEmpty()) {
       context.requireSite(pin.getSite());
     }
     LeasePin current =
         context
             .view()
-            .tables()
-            .find(LeaseView.PINS, Key.of(pin.getScope()))
+            .leases()
+            .findExactPin(pin.getScope())
             .orElse(pin.toBuilder().clearSite().build());
     // An automatic pin that raced with an administrator's must not replace it.
     boolean overridden = pin.getAutomatic() && !current.getAutomatic();
@@ -104,19 +112,13 @@ public final class Leases {
 
   /** Sets the row of a scope that this site owns, or the first row of a review. */
   public static void setRow(CommandContext context, String scope, String site) {
-    setRow(context, scope, site, 0);
+    setRow(context, Lease.newBuilder().setScope(scope).setSite(site));
   }
 
-  static void setRow(CommandContext context, String scope, String site, int handoffCount) {
+  static void setRow(CommandContext context, Lease.Builder row) {
+    long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
     context.emit(
-        Change.newBuilder()
-            .setLease(
-                Lease.newBuilder()
-                    .setScope(scope)
-                    .setSite(site)
-                    .setEpoch(context.view().leases().findLongestMatch(scope).getEpoch() + 1)
-                    .setSinceMillis(context.timeMillis())
-                    .setHandoffCount(handoffCount)));
+        Change.newBuilder().setLease(row.setEpoch(epoch).setSinceMillis(context.timeMillis())));
   }
 
   public static void apply(ChangeContext context, Lease row) {
@@ -148,6 +150,18 @@ public final class Leases {
         row.getScope(),
         row.getSite());
     context.tables().put(LeaseView.ROWS, Key.of(row.getScope()), row);
+    if (!row.getHomeSite().isEmpty()) {
+      context.tables().put(LeaseView.LOANS, Key.of(row.getScope()), row.getScope());
+    } else if (!current.getHomeSite().isEmpty()) {
+      context.tables().delete(LeaseView.LOANS, Key.of(row.getScope()));
+    }
+  }
+
+  /** Removes the row of a review that follows its source branch's lease again. */
+  public static void deleteReviewRow(ChangeContext context, int number) {
+    Key key = Key.of(Scopes.ofReview(number));
+    context.tables().delete(LeaseView.ROWS, key);
+    context.tables().delete(LeaseView.LOANS, key);
   }
 
   public static void applyPin(ChangeContext context, LeasePin pin) {
@@ -159,13 +173,50 @@ public final class Leases {
     }
   }
 
+  private static void transferLoan(CommandContext context, String scope, String site) {
+    Scopes.findBranchReview(context.view(), scope)
+        .filter(review -> !review.hasLoan())
+        .ifPresent(review -> ReviewLoans.startLoan(context, review));
+    String homeSite =
+        context.view().leases().findLoan(scope).map(Lease::getHomeSite).orElse(context.site());
+    setRow(
+        context,
+        Lease.newBuilder()
+            .setScope(scope)
+            .setSite(site)
+            .setHomeSite(homeSite.equals(site) ? "" : homeSite));
+  }
+
+  private static void requireTransferable(ProjectView view, String scope, String site) {
+    Optional<BranchPattern> blocking = Protection.findPatternBlockingGrant(view, scope);
+    if (blocking.isPresent() && !site.equals(view.site())) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s stays at the primary because the pattern %s protects names in it"
+              .formatted(scope, blocking.get().pattern()));
+    }
+    String owner = Scopes.getOwner(view, scope);
+    if (!owner.equals(view.site())) {
+      throw RefusedException.forRequiredLeases(
+          List.of(scope), "%s must first be recalled from %s".formatted(scope, owner));
+    }
+  }
+
+  private static void requireIndependentScope(ProjectView view, String scope) {
+    requireValidScope(view, scope);
+    if (Scopes.findBranchReview(view, scope).isPresent()) {
+      throw new RefusedException(
+          Code.NOT_FOUND,
+          "%s is not a scope; a review with a source branch follows that branch's lease"
+              .formatted(scope));
+    }
+  }
+
   private static void requireValidScope(ProjectView view, String scope) {
     if (Scopes.isReview(scope)) {
-      if (view.leases().findRow(scope).isEmpty()) {
-        throw new RefusedException(
-            Code.NOT_FOUND,
-            "%s is not a scope; a review with a source branch follows that branch's lease"
-                .formatted(scope));
+      if (view.leases().findRow(scope).isEmpty()
+          && Scopes.findBranchReview(view, scope).isEmpty()) {
+        throw new RefusedException(Code.NOT_FOUND, "%s names no review".formatted(scope));
       }
     } else if (!Scopes.isBranchScope(scope)
         || scope.length() > RefNames.MAX_LENGTH

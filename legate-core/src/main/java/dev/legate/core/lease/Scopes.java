@@ -2,7 +2,10 @@ package dev.legate.core.lease;
 
 import com.google.common.primitives.Ints;
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,6 +26,19 @@ public final class Scopes {
     return isReview(scope)
         ? Optional.ofNullable(Ints.tryParse(scope.substring(REVIEW_PREFIX.length())))
         : Optional.empty();
+  }
+
+  /** Returns the review that {@code scope} names, if it has a source branch. */
+  static Optional<Review> findBranchReview(ProjectView view, String scope) {
+    return parseReviewNumber(scope)
+        .flatMap(new ReviewView(view)::findReview)
+        .filter(Reviews::followsBranch);
+  }
+
+  /** Returns the owner of any scope, also of a review that follows its source branch's lease. */
+  public static String getOwner(ProjectView view, String scope) {
+    return view.leases()
+        .getOwner(findBranchReview(view, scope).map(Reviews::getScope).orElse(scope));
   }
 
   public static String ofSite(String site) {

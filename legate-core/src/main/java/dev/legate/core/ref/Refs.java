@@ -115,6 +115,7 @@ public final class Refs {
             .setSite(origin)
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())
+            .setUserId(context.record().getActor().getUserId())
             .setTimeMillis(context.record().getTimeMillis())
             .build());
     context.updateState(state ->

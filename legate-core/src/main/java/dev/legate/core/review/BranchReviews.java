@@ -6,9 +6,11 @@ import dev.legate.core.proto.CreateReview;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.ref.Refs;
 import java.util.List;
 
 /** Keeps the reviews of a source branch in step with the branch. */
@@ -36,14 +38,20 @@ final class BranchReviews {
     boolean selectsByTarget = edit.hasTargetBranch() && (upload.getCreate() || reviews.size() > 1);
     boolean anySelected = false;
     for (Review review : reviews) {
+      boolean selected =
+          !selectsByTarget || edit.getTargetBranch().equals(review.getTargetBranch());
+      anySelected |= selected;
+      if (review.hasLoan()) {
+        ReviewWriter.addResult(context, review).setOutcome(ReviewResult.Outcome.MERGE_PENDING);
+        continue;
+      }
       ReviewWriter writer = ReviewWriter.open(context, review);
       if (!headId.equals(Reviews.getHeadId(review))) {
         writer.addRevision(Revision.newBuilder().setHeadId(headId));
       }
-      if (selectsByTarget && !edit.getTargetBranch().equals(review.getTargetBranch())) {
+      if (!selected) {
         writer.commit();
       } else {
-        anySelected = true;
         writer.applyEdit(edit);
         AutoMerges.enableIfRequested(context, writer.commit().getNumber(), upload);
       }
@@ -65,12 +73,25 @@ final class BranchReviews {
     }
   }
 
-  /** Closes and detaches the reviews of a branch that was just deleted. */
+  /** Deletes the source branch of a merged review, unless it is protected or has open reviews. */
+  static void deleteMergedSource(CommandContext context, Review review) {
+    String sourceRef = Reviews.getSourceRef(review);
+    if (Reviews.followsBranch(review)
+        && !context.view().isProtected(sourceRef)
+        && new ReviewView(context.view()).listOpenBySource(review.getSourceBranch()).isEmpty()) {
+      Refs.update(context, sourceRef, Reviews.getHeadId(review), "");
+      detachAll(context, review.getSourceBranch());
+    }
+  }
+
+  /** Closes and detaches the reviews of a deleted branch. One on loan follows when it returns. */
   static void detachAll(CommandContext context, String branch) {
     for (Review review : new ReviewView(context.view()).listIndexed(ReviewIndex.bySource(branch))) {
-      ReviewWriter writer = ReviewWriter.open(context, review);
-      writer.detach();
-      writer.commit();
+      if (!review.hasLoan()) {
+        ReviewWriter writer = ReviewWriter.open(context, review);
+        writer.detach();
+        writer.commit();
+      }
     }
   }
 }

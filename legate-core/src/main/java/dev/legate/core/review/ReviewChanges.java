@@ -11,6 +11,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
+import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Change;
@@ -103,6 +104,11 @@ final class ReviewChanges {
         previousVersion);
 
     tables.put(ReviewTables.REVIEWS, Key.of(number), review);
+    if (previous.filter(Review::hasLoan).isPresent()
+        && !review.hasLoan()
+        && !review.getDetached()) {
+      Leases.deleteReviewRow(context, number);
+    }
     updateIndex(
         previous.map(ReviewIndex::listKeys).orElse(List.of()), ReviewIndex.listKeys(review));
     if (previous.isEmpty()

@@ -8,6 +8,7 @@ import java.util.List;
 /** Key prefixes of the secondary indexes that lead to review numbers. */
 final class ReviewIndex {
   static final Key BY_UPDATE_TIME = Key.of("updated");
+  static final Key ON_LOAN = Key.of("loan");
 
   private ReviewIndex() {}
 
@@ -64,6 +65,9 @@ final class ReviewIndex {
       prefixes.add(byChangeId(review.getChangeId()));
     } else if (open && review.getSourceBranch().isEmpty()) {
       prefixes.add(openByTopic(review.getAuthor().getId(), review.getTopic()));
+    }
+    if (review.hasLoan()) {
+      prefixes.add(ON_LOAN);
     }
     if (review.getCurrentRevision().getParentReview() != 0) {
       prefixes.add(byParent(review.getCurrentRevision().getParentReview()));

@@ -72,6 +72,7 @@ final class ReviewRescue {
     Review.Builder review =
         late.toBuilder()
             .setDetached(!late.getSourceBranch().isEmpty())
+            .clearLoan()
             .clearVotes()
             .addAllVotes(current.getVotesList());
     // The merge moved only a rescue ref.

@@ -138,6 +138,7 @@ public final class ReviewStateMachine {
   private static void advanceHead(CommandContext context, Review review, AdvanceHead command) {
     ReviewWriter writer = ReviewWriter.open(context, review);
     Reviews.requireOpen(review);
+    ReviewLoans.requireNoLoan(review);
     Reviews.requireHead(review, command.getOldHeadId());
     if (Reviews.followsBranch(review)) {
       String sourceRef = Reviews.getSourceRef(review);

@@ -13,6 +13,7 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewEvent.Kind;
+import dev.legate.core.proto.ReviewLoan;
 import dev.legate.core.proto.ReviewOrBuilder;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewResult.Outcome;
@@ -82,6 +83,7 @@ final class ReviewWriter {
 
   void addRevision(Revision.Builder revision) {
     Reviews.requireOpen(review);
+    ReviewLoans.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
     review
         .setMergeEpoch(review.getMergeEpoch() + 1)
@@ -95,6 +97,21 @@ final class ReviewWriter {
     addEvent(number == 1 ? Kind.OPENED : Kind.REVISION_ADDED, "");
     attention.remove(actor);
     notifyReviewers(review.getReviewersList(), "uploaded revision " + number);
+  }
+
+  void advanceToSourceTip() {
+    String tipId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
+    if (!tipId.equals(Reviews.getHeadId(review))) {
+      addRevision(Revision.newBuilder().setHeadId(tipId));
+    }
+  }
+
+  void setLoan(ReviewLoan.Builder loan) {
+    review.setLoan(loan);
+  }
+
+  void clearLoan() {
+    review.clearLoan();
   }
 
   void applyEdit(ReviewEdit edit) {
@@ -302,10 +319,7 @@ final class ReviewWriter {
     addEvent(Kind.REOPENED, "");
     notifyReviewers(review.getReviewersList(), "reopened the review");
     if (Reviews.followsBranch(review)) {
-      String tipId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
-      if (!tipId.equals(Reviews.getHeadId(review))) {
-        addRevision(Revision.newBuilder().setHeadId(tipId));
-      }
+      advanceToSourceTip();
     }
   }
 

@@ -30,7 +30,9 @@ public final class Reviews {
 
   /** Returns the lease scope whose owner writes the review. */
   public static String getScope(ReviewOrBuilder review) {
-    return followsBranch(review) ? getSourceRef(review) : Scopes.ofReview(review.getNumber());
+    return followsBranch(review) && !review.hasLoan()
+        ? getSourceRef(review)
+        : Scopes.ofReview(review.getNumber());
   }
 
   public static String getSourceRef(ReviewOrBuilder review) {

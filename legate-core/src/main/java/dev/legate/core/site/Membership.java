@@ -8,18 +8,17 @@ import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
-import dev.legate.core.ref.RefNames;
 import java.util.Optional;
 
 /** The sites of a project: joining, incarnations and closing. */
@@ -102,8 +101,7 @@ public final class Membership {
 
   /** Answers the primary's close request, if there is an unanswered one. */
   public static void confirmClosed(CommandContext context) {
-    if (context.requireSite(context.view().state().getPrimary()).getClosed()
-        && !context.requireSite(context.site()).getClosed()) {
+    if (context.view().isClosed() && !context.requireSite(context.site()).getClosed()) {
       emit(context, context.site(), SiteChange.newBuilder().setClosed(true));
     }
   }
@@ -174,27 +172,11 @@ public final class Membership {
     if (Scopes.isSiteScope(view, scope)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {
       Leases.pin(context, LeasePin.newBuilder().setScope(scope).setSite(site).build());
-      // If another replica holds refs/heads, the scope is recalled now and granted on its release.
       if (view.leases().getOwner(scope).equals(context.site())) {
         Leases.grant(context, scope, site);
       } else {
-        Leases.recall(context, scope);
+        Placement.advanceMove(context, scope);
       }
-    }
-  }
-
-  /** Completes the grant that {@link #join} could only start, once {@code row} is released. */
-  public static void grantRecalledSiteScope(CommandContext context, Lease row) {
-    String site = RefNames.shortenBranch(row.getScope());
-    ProjectView view = context.view();
-    if (Scopes.isSiteScope(view, row.getScope())
-        && view.leases().getOwner(row.getScope()).equals(context.site())
-        && view.leases()
-            .findPin(row.getScope())
-            .filter(pin -> pin.getSite().equals(site))
-            .isPresent()
-        && Protection.findPatternBlockingGrant(view, row.getScope()).isEmpty()) {
-      Leases.grant(context, row.getScope(), site);
     }
   }
 }

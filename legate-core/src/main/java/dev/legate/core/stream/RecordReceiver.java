@@ -9,7 +9,6 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.Leases;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LogState;
@@ -127,29 +126,16 @@ public final class RecordReceiver {
   /** Returns whether the applied record may ask this site for a record of its own. */
   public boolean needsResponse() {
     return !delivery.getRecovering()
+        && !view.isPrimary()
         && view.findSite(view.site()).filter(site -> !site.getRetired()).isPresent()
         && record.getChangesList().stream()
-            .anyMatch(change ->
-                view.isPrimary()
-                    ? isRelease(change)
-                    : change.hasLeaseRecalled() || change.hasSite());
+            .anyMatch(change -> change.hasLeaseRecalled() || change.hasSite());
   }
 
   /** Answers recalls and close requests in the commit that applies them, so none is forgotten. */
   public void respond(CommandContext response) {
     Leases.answerRecalls(response, changes);
-    for (Change change : record.getChangesList()) {
-      if (view.isPrimary()
-          && isRelease(change)
-          && !change.getLease().getScope().equals(Scopes.ofSite(record.getOrigin()))) {
-        Membership.grantRecalledSiteScope(response, change.getLease());
-      }
-    }
     Membership.confirmClosed(response);
-  }
-
-  private boolean isRelease(Change change) {
-    return change.hasLease() && change.getLease().getSite().equals(view.state().getPrimary());
   }
 
   /** The primary takes a replica's records only from that replica. */

@@ -9,6 +9,7 @@ import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ScopeList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +58,8 @@ class LeasesTest extends TwoSiteFixture {
   void refusesProtectionOfBranchCreatedJustBeforeRelease() {
     frankfurt.grant("refs/heads/a", bangalore);
     frankfurt.deliverTo(bangalore);
-    frankfurt.accept(Command.newBuilder().setRecallScope("refs/heads/a"));
+    frankfurt.accept(
+        Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes("refs/heads/a")));
     bangalore.accept(bangalore.buildPush("a/b", 2));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);

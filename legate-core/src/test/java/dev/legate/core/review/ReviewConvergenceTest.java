@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.TestSite;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
@@ -49,8 +50,7 @@ class ReviewConvergenceTest {
         site.deliverTo(peer);
       }
     }
-    bangalore.deliverTo(frankfurt);
-    frankfurt.deliverTo(bangalore);
+    frankfurt.reconcileLeases(bangalore);
 
     assertThat(listSharedRows(bangalore)).isEqualTo(listSharedRows(frankfurt));
     ReviewView reviews = new ReviewView(frankfurt.view());
@@ -140,11 +140,10 @@ class ReviewConvergenceTest {
               command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance()));
       case 11 ->
           site.view().isPrimary()
-              ? ReviewCommands.buildMerge(
-                  site,
-                  number,
-                  merge -> merge.setDeleteSourceBranch(flag).setReturnLeaseTo(peer.name))
-              : Command.newBuilder().setReleaseScope(Reviews.getScope(reviews.getReview(number)));
+              ? ReviewCommands.buildMerge(site, number, merge -> merge.setDeleteSourceBranch(flag))
+              : Command.newBuilder()
+                  .setReleaseScope(
+                      flag ? Scopes.ofReview(number) : Reviews.getScope(reviews.getReview(number)));
       default -> ReviewCommands.buildInlineComment(user, number, "Comment " + commit);
     };
   }

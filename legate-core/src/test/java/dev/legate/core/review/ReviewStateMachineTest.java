@@ -210,26 +210,6 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
-  void mergeDeletesTheSourceAndReturnsItsLeaseInOneRecord() {
-    int number = openReview();
-    exchangeRecords();
-    frankfurt.expectRefusal(buildMerge(frankfurt, number, _ -> {}), Code.LEASE_REQUIRED);
-    releaseBranch();
-
-    frankfurt.accept(
-        buildMerge(
-            frankfurt,
-            number,
-            merge -> merge.setDeleteSourceBranch(true).setReturnLeaseTo("bangalore")));
-
-    assertThat(frankfurt.buildDeliveries(bangalore)).hasSize(1);
-    exchangeRecords();
-    assertThat(viewReviews(bangalore).getReview(number).getState()).isEqualTo(Review.State.MERGED);
-    assertThat(bangalore.view().refs().find("refs/heads/" + BRANCH)).isEmpty();
-    assertThat(bangalore.getOwner(BRANCH)).isEqualTo("bangalore");
-  }
-
-  @Test
   void mergeRechecksEverythingThatTheRulesRead() {
     int number = openReview();
     releaseBranch();

@@ -94,6 +94,10 @@ public final class Links {
   }
 
   /** Returns the refusal of a write to {@code subject}, which may be empty, during a cut. */
+  public boolean isReachable(String otherSite) {
+    return otherSite.equals(site.name()) || getState(otherSite).connected();
+  }
+
   public RefusedException refuseDisconnected(String owner, String subject) {
     PeerState link = getState(owner);
     String ownership = subject.isEmpty() ? "" : "%s is owned by %s, and ".formatted(subject, owner);

@@ -10,7 +10,9 @@ import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
@@ -159,7 +161,16 @@ public final class LeaseDefaults {
             .setScope(leaseDefault.getScope())
             .setSite(leaseDefault.getPinned() ? leaseDefault.getSite() : "");
     try {
-      router.moveLease(project.getId(), leaseDefault.getScope(), leaseDefault.getSite());
+      requireAccepted(
+          router.execute(
+              Command.newBuilder()
+                  .setProjectId(project.getId())
+                  .setActor(Actor.newBuilder().setAdmin(true))
+                  .setGrantLease(
+                      Lease.newBuilder()
+                          .setScope(leaseDefault.getScope())
+                          .setSite(leaseDefault.getSite()))
+                  .build()));
       requireAccepted(
           router.execute(
               Command.newBuilder().setProjectId(project.getId()).setPinLease(pin).build()));

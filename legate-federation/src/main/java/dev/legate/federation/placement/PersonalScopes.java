@@ -60,7 +60,7 @@ public final class PersonalScopes {
     ProjectUser user = new ProjectUser(projectId, login);
     if (recentlyChecked.contains(user)
         || site.topology().listPeers().isEmpty()
-        || !isReachable(site.topology().getPrimary())
+        || !links.isReachable(site.topology().getPrimary())
         || !claimSlots.tryAcquire()) {
       return;
     }
@@ -99,7 +99,7 @@ public final class PersonalScopes {
       if (scopes.isEmpty() || nowMillis - claimedAtMillis < MIN_CLAIM_INTERVAL.toMillis()) {
         return view.exists();
       }
-      if (!scopes.stream().map(view.leases()::getOwner).allMatch(this::isReachable)) {
+      if (!scopes.stream().map(view.leases()::getOwner).allMatch(links::isReachable)) {
         return false;
       }
     }
@@ -136,9 +136,5 @@ public final class PersonalScopes {
     return !claimed
         && view.refs().find(scope).isEmpty()
         && CreationScopes.isPersonalScopeMovable(view, scope, site.name());
-  }
-
-  private boolean isReachable(String otherSite) {
-    return otherSite.equals(site.name()) || links.getState(otherSite).connected();
   }
 }

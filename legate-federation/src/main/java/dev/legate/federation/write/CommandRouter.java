@@ -17,12 +17,12 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Topology;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -85,15 +85,16 @@ public final class CommandRouter {
 
   /** Makes {@code newOwner} the owner of {@code scope}, or throws the refusal. */
   public void moveLease(long projectId, String scope, String newOwner) {
-    Command.Builder command = Command.newBuilder().setProjectId(projectId);
-    Topology topology = site.topology();
-    if (!topology.isPrimary() && newOwner.equals(topology.getPrimary())) {
-      // If this site is the owner, releasing now saves the round trip of a recall.
-      requireAccepted(execute(command.setReleaseScope(scope).build()));
-    }
+    Lease.Builder lease = Lease.newBuilder().setScope(scope).setSite(newOwner);
     requireAccepted(
-        execute(
-            command.setGrantLease(Lease.newBuilder().setScope(scope).setSite(newOwner)).build()));
+        execute(Command.newBuilder().setProjectId(projectId).setGrantLease(lease).build()));
+  }
+
+  /** See {@link dev.legate.federation.Federation#borrowLease}. */
+  public void borrowLease(long projectId, String scope) {
+    Lease.Builder lease = Lease.newBuilder().setScope(scope).setSite(site.name());
+    Command command = Command.newBuilder().setProjectId(projectId).setLendLease(lease).build();
+    Preparation.run(() -> requireAccepted(execute(command)));
   }
 
   private CommandResult route(Command command) {
@@ -137,8 +138,8 @@ public final class CommandRouter {
             return accepted.get();
           }
         }
-        case LEASE_REQUIRED -> acquireScopes(projectId, refusal.getRequiredScopesList());
-        case PROJECT_UNKNOWN -> runPreparation(() -> initializer.initializeProject(projectId));
+        case LEASE_REQUIRED -> acquireScopes(command, refusal.getRequiredScopesList());
+        case PROJECT_UNKNOWN -> Preparation.run(() -> initializer.initializeProject(projectId));
         case UNAVAILABLE -> {
           if (!ReviewNumbers.isExhaustion(refusal) || !tryReserveNumbers(projectId)) {
             return result;
@@ -195,7 +196,7 @@ public final class CommandRouter {
             .setSite(site.name())
             .setCount(ReviewNumbers.MINIMUM_RESERVE)
             .setIncarnation(site.getIncarnation(site.name()));
-    runPreparation(() ->
+    Preparation.run(() ->
         execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
     return site.read(
         projectId,
@@ -206,23 +207,25 @@ public final class CommandRouter {
                 .isPresent());
   }
 
-  private void acquireScopes(long projectId, List<String> scopes) {
-    if (site.topology().isPrimary()) {
-      runPreparation(() -> leaseSteps.recallAll(projectId, scopes));
-    } else {
-      runPreparation(() -> scopes.forEach(scope -> moveLease(projectId, scope, site.name())));
+  private void acquireScopes(Command command, List<String> scopes) {
+    long projectId = command.getProjectId();
+    if (!site.topology().isPrimary()) {
+      scopes.forEach(scope -> borrowLease(projectId, scope));
+      return;
     }
-  }
-
-  /** Whatever becomes of a preparatory step, the command itself has only been refused so far. */
-  private static void runPreparation(Runnable step) {
+    leaseSteps.probePeer(projectId, command.getGrantLease().getSite(), scopes);
+    Map<String, List<String>> scopesByOwner = leaseSteps.prepareRecall(projectId, scopes);
     try {
-      step.run();
-    } catch (OutcomeUnknownException e) {
-      throw e.getCause() instanceof RefusedException refused
-          ? refused
-          : new RefusedException(
-              Code.UNAVAILABLE, "another site did not answer in time; try again");
+      Preparation.run(() -> leaseSteps.recallAll(projectId, scopesByOwner));
+    } catch (RefusedException e) {
+      // The scopes will return, but their move is a part of what these commands ask for.
+      if (command.hasGrantLease() || command.hasProtect()) {
+        throw new OutcomeUnknownException(
+            "%s was recalled, but its release has not arrived: %s"
+                .formatted(scopes.getFirst(), e.getMessage()),
+            e);
+      }
+      throw e;
     }
   }
 

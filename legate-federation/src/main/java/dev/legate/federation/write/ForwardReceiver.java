@@ -30,7 +30,7 @@ public final class ForwardReceiver {
           Command.KindCase.UNPROTECT_PATTERN,
           Command.KindCase.SET_CLOSED,
           Command.KindCase.GRANT_LEASE,
-          Command.KindCase.RECALL_SCOPE,
+          Command.KindCase.LEND_LEASE,
           Command.KindCase.PIN_LEASE,
           Command.KindCase.RESERVE_NUMBERS,
           Command.KindCase.SKIP_NUMBERS_THROUGH);

@@ -75,6 +75,9 @@ final class Forwarder {
     if (command.hasGrantLease()) {
       return List.of(command.getGrantLease().getScope());
     }
+    if (command.hasLendLease()) {
+      return List.of(command.getLendLease().getScope());
+    }
     if (command.hasPinLease()) {
       return List.of(command.getPinLease().getScope());
     }

@@ -64,16 +64,15 @@ public final class HandoffLimiter implements RecordListener {
           || record.getChangesList().stream().anyMatch(Change::hasSite)) {
         continue;
       }
+      // The scopes of one record count as one handoff.
+      Deadline expiry = Deadline.after(site.config().linkTimeout().multipliedBy(2));
       for (Change change : record.getChangesList()) {
         String otherSite =
             (change.hasLease() ? change.getLease() : change.getLeaseRecalled()).getSite();
         if (!otherSite.isEmpty() && !otherSite.equals(site.name())) {
           pending.add(
               new PendingHandoff(
-                  projectId,
-                  record.getSequence(),
-                  site.topology().getNextHop(otherSite),
-                  Deadline.after(site.config().linkTimeout().multipliedBy(2))));
+                  projectId, record.getSequence(), site.topology().getNextHop(otherSite), expiry));
           if (change.hasLease() && site.cluster().isLeader(shardId)) {
             handoffCounter.increment();
           }

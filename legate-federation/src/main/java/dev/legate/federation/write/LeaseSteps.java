@@ -1,23 +1,34 @@
 package dev.legate.federation.write;
 
 import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Placement;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.StreamScheduler;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Starts grants, recalls and releases, none of them while the other site is disconnected. */
+/**
+ * Starts grants, recalls and releases, none of them while the other site is disconnected. A cut
+ * takes seconds to notice, so the primary first completes a round trip to that site, unless a user
+ * is waiting for a step that travels with the request or its reply.
+ */
 public final class LeaseSteps {
+  /** Keeps a command with scopes of the maximum length well below the size limit. */
+  private static final int MAX_SCOPES_PER_COMMAND = 500;
 
   private final LocalSite site;
   private final Links links;
@@ -39,13 +50,71 @@ public final class LeaseSteps {
   }
 
   static boolean isStep(Command command) {
-    return command.hasGrantLease() || command.hasRecallScope() || command.hasReleaseScope();
+    return switch (command.getKindCase()) {
+      case GRANT_LEASE, LEND_LEASE, RELEASE_SCOPE, PLACE_SCOPES -> true;
+      default -> false;
+    };
   }
 
   /** Submits a command for which {@link #isStep} holds. */
   CommandResult submit(Command command) {
     long projectId = command.getProjectId();
     String peer = site.read(projectId, view -> findOtherSite(view, command));
+    if (command.hasGrantLease() && !peer.equals(command.getForwarding().getSite())) {
+      probePeer(projectId, peer, List.of(command.getGrantLease().getScope()));
+    }
+    return submitStep(peer, command);
+  }
+
+  /** Takes the primary's next step with {@code peer} in the planned move of each scope. */
+  public void placeAll(long projectId, String peer, List<String> scopes) {
+    probePeer(projectId, peer, scopes);
+    for (ScopeList batch : partition(scopes)) {
+      requireAccepted(submitStep(peer, site.newCommand(projectId).setPlaceScopes(batch).build()));
+    }
+  }
+
+  /** Returns the scopes of each other site, or refuses without effect if one does not answer. */
+  Map<String, List<String>> prepareRecall(long projectId, List<String> scopes) {
+    Map<String, List<String>> scopesByOwner =
+        site.read(
+            projectId,
+            view ->
+                scopes.stream()
+                    .collect(
+                        groupingBy(scope -> Scopes.getOwner(view, scope), TreeMap::new, toList())));
+    scopesByOwner.remove(site.name());
+    scopesByOwner.forEach((owner, ownedScopes) -> {
+      if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
+        throw links.refuseDisconnected(owner, ownedScopes.getFirst());
+      }
+      probePeer(projectId, owner, ownedScopes);
+    });
+    return scopesByOwner;
+  }
+
+  /** Recalls the scopes to the primary, which this site is, and waits for their release. */
+  void recallAll(long projectId, Map<String, List<String>> scopesByOwner) {
+    scopesByOwner.forEach((owner, scopes) -> {
+      for (ScopeList batch : partition(scopes)) {
+        requireAccepted(
+            submitStep(owner, site.newCommand(projectId).setRecallScopes(batch).build()));
+      }
+    });
+    // A replica releases in the commit that applies the recall.
+    scopesByOwner.forEach(
+        (owner, scopes) -> calls.synchronize(owner, projectId, scopes.toArray(String[]::new)));
+  }
+
+  /** Refuses unless {@code peer} answers now. Does nothing for a site that is not a peer. */
+  void probePeer(long projectId, String peer, List<String> scopes) {
+    if (site.loadTopology().listPeers().contains(peer)) {
+      Preparation.run(() -> calls.synchronize(peer, projectId, scopes.toArray(String[]::new)));
+    }
+  }
+
+  private CommandResult submitStep(String peer, Command command) {
+    long projectId = command.getProjectId();
     if (!site.loadTopology().listPeers().contains(peer)) {
       return site.cluster().submit(command);
     }
@@ -56,38 +125,27 @@ public final class LeaseSteps {
     return result;
   }
 
-  /** Recalls the scopes to the primary, which this site is, and waits for their release. */
-  void recallAll(long projectId, List<String> scopes) {
-    ListMultimap<String, String> scopesByOwner =
-        site.read(
-            projectId,
-            view -> ArrayListMultimap.create(Multimaps.index(scopes, view.leases()::getOwner)));
-    scopesByOwner.removeAll(site.name());
-    scopesByOwner.forEach((owner, scope) -> {
-      if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
-        throw links.refuseDisconnected(owner, scope);
-      }
-    });
-    for (String scope : scopesByOwner.values()) {
-      requireAccepted(submit(site.newCommand(projectId).setRecallScope(scope).build()));
-    }
-    // A replica releases in the commit that applies the recall.
-    for (String owner : scopesByOwner.keySet()) {
-      calls.synchronize(owner, projectId, scopesByOwner.get(owner).toArray(String[]::new));
-    }
+  private static List<ScopeList> partition(List<String> scopes) {
+    return Lists.partition(scopes, MAX_SCOPES_PER_COMMAND).stream()
+        .map(batch -> ScopeList.newBuilder().addAllScopes(batch).build())
+        .toList();
   }
 
   /** Returns the other party to the step, or this site if the command starts none here. */
   private static String findOtherSite(ProjectView view, Command command) {
     if (!view.isPrimary()) {
-      return command.hasReleaseScope() ? view.state().getPrimary() : view.site();
+      return command.hasReleaseScope() || command.hasPlaceScopes()
+          ? view.state().getPrimary()
+          : view.site();
     }
-    if (command.hasRecallScope()) {
-      return view.leases().getOwner(command.getRecallScope());
+    if (command.hasPlaceScopes()) {
+      return Placement.planMove(view, command.getPlaceScopes().getScopes(0))
+          .map(move -> move.getPeer(view.site()))
+          .orElse(view.site());
     }
-    Lease grant = command.getGrantLease();
-    return command.hasGrantLease() && view.leases().getOwner(grant.getScope()).equals(view.site())
-        ? grant.getSite()
+    Lease lease = command.hasGrantLease() ? command.getGrantLease() : command.getLendLease();
+    return Scopes.getOwner(view, lease.getScope()).equals(view.site())
+        ? lease.getSite()
         : view.site();
   }
 }

@@ -8,6 +8,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.CancelAutoMerge;
@@ -21,6 +22,7 @@ import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
@@ -173,6 +175,7 @@ public final class AutoMergeWorker implements AutoCloseable {
       if (suspensions.isSuspended(actor.getUserId())) {
         throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
       }
+      probeTargetOwner(project.getId(), number);
       executeCommand(
           project, actor, ReviewCommand.newBuilder().setNumber(number).setSubmitAutoMerge(stamp));
       merges.submitMerge(
@@ -201,6 +204,19 @@ public final class AutoMergeWorker implements AutoCloseable {
       }
       // Otherwise the target's owner had later records, whose arrival starts another evaluation.
     }
+  }
+
+  /** Nobody waits for this round trip, and it keeps the review out of an undetected cut. */
+  private void probeTargetOwner(long projectId, int number) {
+    String owner =
+        store.read(
+            projectId,
+            snapshot ->
+                snapshot
+                    .project()
+                    .leases()
+                    .getOwner(Reviews.getTargetRef(snapshot.reviews().getReview(number))));
+    federation.synchronize(owner, projectId, Scopes.ofReview(number));
   }
 
   private void executeCommand(Project project, Actor actor, ReviewCommand.Builder command) {

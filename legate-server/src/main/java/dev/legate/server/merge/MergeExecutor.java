@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.CommitMerge;
@@ -18,7 +19,9 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
@@ -90,17 +93,13 @@ public final class MergeExecutor {
     private final long projectId;
     private final MergeRequest request;
     private final Deadline deadline = Deadline.after(TIMEOUT);
-    private String scope;
-
-    /** The site that gave up {@link #scope} for this merge, or empty. */
-    private String previousOwner;
+    private final String scope;
 
     Execution(String callerSite, long projectId, MergeRequest request) {
       this.callerSite = callerSite;
       this.projectId = projectId;
       this.request = request;
-      this.scope = request.getReleasedScope();
-      this.previousOwner = scope.isEmpty() ? "" : callerSite;
+      this.scope = Scopes.ofReview(request.getNumber());
     }
 
     CommandResult run() {
@@ -119,9 +118,9 @@ public final class MergeExecutor {
       Review review = snapshot.reviews().getReview(request.getNumber());
       if (earlier.isEmpty() && !snapshot.reviews().getOwner(review).equals(federation.site())) {
         requireMergeable(snapshot, review);
-        rememberOwner(snapshot, review);
+
         // The recall crosses the link, so it must not hold the target's lock.
-        federation.moveLease(projectId, scope, federation.site());
+        federation.borrowLease(projectId, scope);
       }
       return earlier;
     }
@@ -154,7 +153,7 @@ public final class MergeExecutor {
       }
       Review review = snapshot.reviews().getReview(request.getNumber());
       MergeCheck check = requireMergeable(snapshot, review);
-      rememberOwner(snapshot, review);
+
       ObjectId oldTip = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
           MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, oldTip)) {
@@ -168,7 +167,6 @@ public final class MergeExecutor {
                 .setNewTargetId(newTip.name())
                 .setTally(check.tally())
                 .setDeleteSourceBranch(shouldDeleteSource(review))
-                .setReturnLeaseTo(previousOwner)
                 .setAutoMergeSite(request.getAutoMerge() ? callerSite : "")
                 .setAutoMergeSequence(request.getAutoMergeSequence());
         CommandResult result =
@@ -199,6 +197,7 @@ public final class MergeExecutor {
             "%s needs write permission to merge".formatted(request.getActor().getLogin()));
       }
       Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
+      ReviewLoans.requireSourceUnchanged(snapshot.project(), review);
       if (!review.getTargetBranch().equals(request.getTargetBranch())) {
         throw new RefusedException(
             Code.CONFLICT,
@@ -213,14 +212,6 @@ public final class MergeExecutor {
       return check;
     }
 
-    private void rememberOwner(ReviewSnapshot snapshot, Review review) {
-      String owner = snapshot.reviews().getOwner(review);
-      if (!owner.equals(federation.site())) {
-        previousOwner = owner;
-        scope = Reviews.getScope(review);
-      }
-    }
-
     private boolean shouldDeleteSource(Review review) {
       MergeOptions options = request.getOptions();
       return (options.hasDeleteSourceBranch()
@@ -231,19 +222,16 @@ public final class MergeExecutor {
               .equals(catalog.view().requireProject(projectId).getDefaultBranch());
     }
 
+    /** Returns the review with the refusal, instead of seconds later in the background. */
     private void returnLease() {
-      if (previousOwner.isEmpty()) {
-        return;
-      }
       try {
-        federation.moveLease(projectId, scope, previousOwner);
+        federation.execute(
+            Command.newBuilder()
+                .setProjectId(projectId)
+                .setPlaceScopes(ScopeList.newBuilder().addScopes(scope))
+                .build());
       } catch (RefusedException | OutcomeUnknownException e) {
-        logger.warn(
-            "A failed merge did not return its lease: projectId={}, scope={}, site={}",
-            projectId,
-            scope,
-            previousOwner,
-            e);
+        logger.debug("A lease will return later: projectId={}, scope={}", projectId, scope, e);
       }
     }
   }

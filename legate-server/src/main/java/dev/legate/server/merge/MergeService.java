@@ -50,7 +50,7 @@ public final class MergeService {
    */
   public record StackResult(List<Review> merged, Optional<Refusal> failure) {}
 
-  private record Plan(String targetOwner, MergeRequest request) {}
+  private record Plan(String targetOwner, MergeRequest request, boolean lendsReview) {}
 
   public MergeService(
       ReviewStore store,
@@ -160,6 +160,7 @@ public final class MergeService {
     } finally {
       sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));
     }
+    awaitSourceDeletion(projectId, request.getNumber());
     return store.readResult(
         projectId,
         snapshot -> {
@@ -186,16 +187,15 @@ public final class MergeService {
       planned.getOptionsBuilder().setExpectedHeadId(Reviews.getHeadId(review));
     }
     String targetOwner = snapshot.project().leases().getOwner(Reviews.getTargetRef(review));
+    boolean lendsReview = false;
     if (!targetOwner.equals(federation.site())
         && snapshot.reviews().getOwner(review).equals(federation.site())) {
       Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
       // A merge that looks blocked here still goes to the target's owner, which may know more
       // statuses, but it keeps the lease out of the way of a cut.
-      if (checker.checkMerge(snapshot, project, review).isMergeable()) {
-        planned.setReleasedScope(Reviews.getScope(review));
-      }
+      lendsReview = checker.checkMerge(snapshot, project, review).isMergeable();
     }
-    return Optional.of(new Plan(targetOwner, planned.build()));
+    return Optional.of(new Plan(targetOwner, planned.build(), lendsReview));
   }
 
   private void sendRequest(long projectId, Plan plan) {
@@ -203,8 +203,8 @@ public final class MergeService {
       executor.executeMerge(federation.site(), projectId, plan.request());
       return;
     }
-    if (!plan.request().getReleasedScope().isEmpty()) {
-      startHandoff(projectId, plan.request().getReleasedScope(), plan.targetOwner());
+    if (plan.lendsReview()) {
+      startLoan(projectId, Scopes.ofReview(plan.request().getNumber()), plan.targetOwner());
     }
     requireAccepted(
         federation.callToWrite(
@@ -216,15 +216,31 @@ public final class MergeService {
             Scopes.ofReview(plan.request().getNumber())));
   }
 
-  /** Takes only this site's step. {@link Federation#moveLease} would wait a round trip for more. */
-  private void startHandoff(long projectId, String scope, String newOwner) {
+  /** Takes only this site's step, which travels with the request. */
+  private void startLoan(long projectId, String scope, String newOwner) {
     Command.Builder step = Command.newBuilder().setProjectId(projectId);
     if (federation.isPrimary()) {
-      step.setGrantLease(Lease.newBuilder().setScope(scope).setSite(newOwner));
+      step.setLendLease(Lease.newBuilder().setScope(scope).setSite(newOwner));
     } else {
       step.setReleaseScope(scope);
     }
     requireAccepted(federation.execute(step.build()));
+  }
+
+  /** Lets the user read the deletion of a source branch that another site owns. */
+  private void awaitSourceDeletion(long projectId, int number) {
+    try {
+      store
+          .read(
+              projectId,
+              snapshot ->
+                  Optional.of(snapshot.reviews().getReview(number))
+                      .filter(review -> review.getLoan().getDeleteSourceBranch())
+                      .map(snapshot.reviews()::getOwner))
+          .ifPresent(owner -> federation.synchronize(owner, projectId, Scopes.ofReview(number)));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("A source branch will be deleted later: review={}", number, e);
+    }
   }
 
   /** Moves the reviews that targeted a merged and deleted branch to that branch's own target. */

@@ -16,11 +16,17 @@ import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
 /** Turns a pushed ref and its options into a {@link ReviewUpload}, and results into Git output. */
 public final class ReviewUploads {
+  private static final List<String> MERGE_PENDING_NOTE =
+      List.of(
+          "This push is not part of the pending merge, and review options do not apply to it.",
+          "If that merge does not happen, the branch's tip becomes the next revision.");
+
   private static final CharMatcher SUFFIX_SEPARATORS = CharMatcher.anyOf("/%");
 
   private final Federation federation;
@@ -66,17 +72,21 @@ public final class ReviewUploads {
 
   /** Returns one line of push output for each review, which ends in the review's URL. */
   public static List<String> describeResults(List<ReviewResult> results, String projectUrl) {
-    return results.stream()
-        .map(result ->
-            "Review #%d %s%s: %s %s/pull/%d"
-                .formatted(
-                    result.getNumber(),
-                    describeOutcome(result),
-                    result.getDraft() ? " (draft)" : "",
-                    Ascii.truncate(result.getTitle(), 60, "..."),
-                    projectUrl,
-                    result.getNumber()))
-        .toList();
+    Stream<String> lines =
+        results.stream()
+            .map(result ->
+                "Review #%d %s%s: %s %s/pull/%d"
+                    .formatted(
+                        result.getNumber(),
+                        describeOutcome(result),
+                        result.getDraft() ? " (draft)" : "",
+                        Ascii.truncate(result.getTitle(), 60, "..."),
+                        projectUrl,
+                        result.getNumber()));
+    boolean mergePending =
+        results.stream()
+            .anyMatch(result -> result.getOutcome() == ReviewResult.Outcome.MERGE_PENDING);
+    return (mergePending ? Stream.concat(lines, MERGE_PENDING_NOTE.stream()) : lines).toList();
   }
 
   private ReviewUpload prepareStack(
@@ -144,6 +154,7 @@ public final class ReviewUploads {
       case UPDATED -> "updated";
       case CLOSED -> "closed";
       case MERGED -> "merged";
+      case MERGE_PENDING -> "has a pending merge";
       case UNCHANGED, UNRECOGNIZED -> "unchanged";
     };
   }

@@ -1,11 +1,13 @@
 package dev.legate.server.site;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.http.Json;
 import java.time.Instant;
@@ -24,12 +26,22 @@ public final class LeaseJson {
         .put("epoch", row.getEpoch())
         .put("since", hasRow ? Instant.ofEpochMilli(row.getSinceMillis()).toString() : null)
         .put("pinnedTo", view.leases().findPin(scope).map(LeasePin::getSite).orElse(null))
+        .put("returnsTo", Strings.emptyToNull(row.getHomeSite()))
         .put("reason", explainOwner(view, scope));
   }
 
   /** Returns the reason for the owner of {@code scope}, as a lowercase clause. */
   public static String explainOwner(ProjectView view, String scope) {
     Lease row = view.leases().findLongestMatch(scope);
+    if (!row.getHomeSite().isEmpty() && !view.isProtected(scope)) {
+      return "%s is on loan from %s for %s"
+          .formatted(
+              row.getScope(),
+              row.getHomeSite(),
+              Protection.findPatternBlockingGrant(view, row.getScope())
+                  .map(pattern -> "the protection rule " + pattern.pattern())
+                  .orElse(Scopes.isReview(scope) ? "a merge or an upload" : "one request"));
+    }
     if (Scopes.isReview(scope)) {
       return row.getScope().isEmpty()
           ? "no such scope; a review with a source branch follows that branch's lease"

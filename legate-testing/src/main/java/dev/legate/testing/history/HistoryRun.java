@@ -218,8 +218,17 @@ final class HistoryRun {
     List<Violation> violations = new ArrayList<>(recorder.getViolations());
     if (!finalStates.isEmpty()) {
       violations.addAll(HistoryChecker.findViolations(history));
+      violations.addAll(awaitLeasePlacement(history));
     }
     return new Report(history, violations);
+  }
+
+  private List<Violation> awaitLeasePlacement(History history) {
+    RestClient api = workspace.cluster().primary().api(workspace.author());
+    Supplier<List<Violation>> check = () -> new LeaseCheck(history, api).findViolations();
+    return Polling.waitUntil(ClusterClient.TIMEOUT, () -> check.get().isEmpty())
+        ? List.of()
+        : check.get();
   }
 
   private void awaitAutoMerges() {

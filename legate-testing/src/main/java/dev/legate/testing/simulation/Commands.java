@@ -1,15 +1,22 @@
 package dev.legate.testing.simulation;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.Reviews;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -55,6 +62,31 @@ final class Commands {
 
   static Command.Builder createGrant(String scope, String site) {
     return Command.newBuilder().setGrantLease(Lease.newBuilder().setScope(scope).setSite(site));
+  }
+
+  static Command.Builder createLoan(String scope, String site) {
+    return Command.newBuilder().setLendLease(Lease.newBuilder().setScope(scope).setSite(site));
+  }
+
+  static Command.Builder createRecall(String scope) {
+    return Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes(scope));
+  }
+
+  /** Returns the next step of every move that the primary's reconciler would start. */
+  static Command.Builder createPlacement(ProjectView view) {
+    ScopeList.Builder scopes = ScopeList.newBuilder();
+    Placement.planMoves(view).forEach(move -> scopes.addScopes(move.scope()));
+    return Command.newBuilder().setPlaceScopes(scopes);
+  }
+
+  static CommitMerge.Builder createMerge(ProjectView view, Review review, String newTargetId) {
+    return CommitMerge.newBuilder()
+        .setExpectedVersion(review.getVersion())
+        .setOldTargetId(view.refs().getObjectId(Reviews.getTargetRef(review)))
+        .setNewTargetId(newTargetId)
+        .setTally(
+            VoteTally.newBuilder()
+                .addApprovers(ReviewUser.newBuilder().setId(3).setLogin("user3")));
   }
 
   static Command.Builder createProtect(String pattern) {

@@ -3,6 +3,8 @@ package dev.legate.testing.simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Placement;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
@@ -29,18 +31,22 @@ import java.util.Optional;
 final class Installation {
   static final List<String> SITE_NAMES = List.of("frankfurt", "bangalore", "austin");
 
+  private static final int MAX_PLACEMENT_ROUND_COUNT = 12;
+
   private final List<SimulatedSite> sites;
   private final Ledger ledger;
+  private final LeaseLedger leaseLedger;
   private long recordCount;
 
-  private Installation(List<SimulatedSite> sites, Ledger ledger) {
+  private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {
     this.sites = new ArrayList<>(sites);
     this.ledger = ledger;
+    this.leaseLedger = leaseLedger;
   }
 
   /** Creates a project that {@code siteCount} sites have applied and backed up. */
   static Installation create(int siteCount) {
-    Installation installation = new Installation(List.of(), new Ledger());
+    Installation installation = new Installation(List.of(), new Ledger(), new LeaseLedger());
     for (int index = 0; index < siteCount; index++) {
       installation.addSite();
     }
@@ -55,7 +61,8 @@ final class Installation {
   }
 
   Installation copy() {
-    return new Installation(sites.stream().map(SimulatedSite::copy).toList(), ledger.copy());
+    return new Installation(
+        sites.stream().map(SimulatedSite::copy).toList(), ledger.copy(), leaseLedger.copy());
   }
 
   List<SimulatedSite> sites() {
@@ -68,6 +75,10 @@ final class Installation {
 
   Ledger ledger() {
     return ledger;
+  }
+
+  LeaseLedger leaseLedger() {
+    return leaseLedger;
   }
 
   /** Returns the count of records that the sites have appended to their logs. */
@@ -110,10 +121,16 @@ final class Installation {
         site.name(),
         command.getKindCase(),
         refusal.getMessage());
+    Violation.check(
+        !command.getReview().hasMerge()
+            || refusal.getRequiredScopesList().stream().allMatch(Scopes::isReview),
+        "a merge requires the lease of a branch: %s",
+        refusal.getRequiredScopesList());
     recordCount += outcome.records().size();
     for (LoggedRecord logged : outcome.records()) {
       if (logged.record().getOrigin().equals(site.name()) && !site.isRecovering()) {
         ledger.addRecord(logged.record());
+        leaseLedger.addRecord(site.view(), command, logged.record());
       }
     }
     return outcome;
@@ -251,8 +268,19 @@ final class Installation {
     return complete;
   }
 
+  /** Runs healthy links and the primary's reconciler until neither has work left. */
+  void runUntilIdle() {
+    for (int round = 0; round < MAX_PLACEMENT_ROUND_COUNT; round++) {
+      drainStreams();
+      if (execute(primary(), Commands.createPlacement(primary().view())).records().isEmpty()) {
+        return;
+      }
+    }
+    Violation.check(false, "leases keep moving: %s", Placement.planMoves(primary().view()));
+  }
+
   /** Runs healthy links until nothing is left to send. */
-  void drainStreams() {
+  private void drainStreams() {
     boolean progressed = true;
     while (progressed) {
       progressed = false;

@@ -6,13 +6,17 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
@@ -68,8 +72,12 @@ public final class ModelSearch {
         addCommand(replica, "releases " + scope, _ -> Command.newBuilder().setReleaseScope(scope));
       }
     }
-    SCOPES.forEach(scope ->
-        addCommand(primary, "recalls " + scope, _ -> Command.newBuilder().setRecallScope(scope)));
+    SCOPES.forEach(
+        scope -> addCommand(primary, "recalls " + scope, _ -> Commands.createRecall(scope)));
+    addCommand(
+        primary,
+        "reconciles",
+        installation -> Commands.createPlacement(installation.primary().view()));
     REF_NAMES.forEach(name ->
         addCommand(
             primary,
@@ -83,9 +91,59 @@ public final class ModelSearch {
    * @throws Violation with the steps that lead to a broken promise
    */
   public static int search(int siteCount, int operationCount) {
-    ModelSearch search = new ModelSearch(Installation.SITE_NAMES.subList(0, siteCount));
-    search.expand(new State(Installation.create(siteCount), List.of(), List.of(), operationCount));
-    return search.visitedStates.size();
+    return new ModelSearch(Installation.SITE_NAMES.subList(0, siteCount))
+        .searchFrom(Installation.create(siteCount), operationCount);
+  }
+
+  /** Like {@link #search}, but starts with a review of a replica's branch, which sites merge. */
+  public static int searchWithReview(int siteCount, int operationCount) {
+    List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
+    String branch = REF_NAMES.getFirst();
+    Installation installation = Installation.create(siteCount);
+    installation.execute(installation.primary(), Commands.createGrant(branch, sites.get(1)));
+    installation.runUntilIdle();
+    Command.Builder push =
+        Commands.createPush(
+            Commands.requestReview(createUpdate(installation, sites.get(1), branch), ""));
+    int number =
+        installation
+            .execute(installation.getSite(sites.get(1)), push)
+            .result()
+            .getReviews(0)
+            .getNumber();
+    installation.runUntilIdle();
+    installation.sites().forEach(SimulatedSite::createBackup);
+    ModelSearch search = new ModelSearch(sites);
+    search.addMergeSteps(sites, number);
+    return search.searchFrom(installation, operationCount);
+  }
+
+  private int searchFrom(Installation installation, int operationCount) {
+    expand(new State(installation, List.of(), List.of(), operationCount));
+    return visitedStates.size();
+  }
+
+  private void addMergeSteps(List<String> sites, int number) {
+    String primary = sites.getFirst();
+    String scope = Scopes.ofReview(number);
+    addCommand(primary, "recalls the review", _ -> Commands.createRecall(scope));
+    for (String replica : sites.subList(1, sites.size())) {
+      addCommand(replica, "releases the review", _ -> Command.newBuilder().setReleaseScope(scope));
+      addCommand(
+          primary, "lends the review to " + replica, _ -> Commands.createLoan(scope, replica));
+    }
+    addCommand(
+        primary,
+        "merges the review",
+        installation -> {
+          ProjectView view = installation.primary().view();
+          String commitId = Commands.formatObjectId(deriveNonce(installation.primary()));
+          CommitMerge.Builder merge =
+              Commands.createMerge(view, new ReviewView(view).getReview(number), commitId)
+                  .setDeleteSourceBranch(true);
+          return Command.newBuilder()
+              .setReview(ReviewCommand.newBuilder().setNumber(number).setMerge(merge));
+        });
   }
 
   private void addSiteSteps(String site) {
@@ -229,7 +287,7 @@ public final class ModelSearch {
           Promises.checkSafety(installation, REF_NAMES);
           checkIdempotence(installation.copy(), state.requests());
           if (quiescent) {
-            installation.drainStreams();
+            installation.runUntilIdle();
             Promises.checkConvergence(installation);
           }
           return true;

@@ -90,6 +90,10 @@ final class Promises {
                   outbox.getPendingRecords(),
                   peer));
     }
+    // The leases of an archived project are placed when it is reopened.
+    if (!primary.isClosed()) {
+      installation.leaseLedger().checkPlacement(primary);
+    }
     for (ProjectRecord record : installation.ledger().getRecords()) {
       boolean rescued =
           installation.isRetired(installation.getSite(record.getOrigin()))

@@ -134,7 +134,7 @@ final class SimulatedRequest {
       result
           .getRefusal()
           .getRequiredScopesList()
-          .forEach(scope -> installation.execute(site, Command.newBuilder().setRecallScope(scope)));
+          .forEach(scope -> installation.execute(site, Commands.createRecall(scope)));
     }
     return result;
   }

@@ -91,7 +91,7 @@ public final class Simulation {
         Promises.checkSafety(installation, Workload.REF_NAMES);
       }
     }
-    installation.drainStreams();
+    installation.runUntilIdle();
     Promises.checkSafety(installation, Workload.REF_NAMES);
     Promises.checkConvergence(installation);
   }

@@ -46,7 +46,13 @@ public final class SimulationCommand {
       description = "Search all schedules within bounds.")
   void searchModel(
       @Option(names = "--sites", defaultValue = "2", description = "2 or 3") int siteCount,
-      @Option(names = "--operations", defaultValue = "4") int operationCount) {
-    System.out.printf("%d states, no violation%n", ModelSearch.search(siteCount, operationCount));
+      @Option(names = "--operations", defaultValue = "4") int operationCount,
+      @Option(names = "--merge", description = "Start with a review, and add the steps of a merge.")
+          boolean merge) {
+    int stateCount =
+        merge
+            ? ModelSearch.searchWithReview(siteCount, operationCount)
+            : ModelSearch.search(siteCount, operationCount);
+    System.out.printf("%d states, no violation%n", stateCount);
   }
 }

@@ -6,7 +6,6 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.NewComment;
@@ -15,10 +14,9 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
-import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -80,13 +78,17 @@ final class Workload {
 
   /** Returns a command that an operator or a background policy could send. */
   Command.Builder createOperatorCommand(ProjectView view) {
-    String scope = choose(SCOPES);
+    List<Integer> numbers = new ReviewView(view).listNumbers();
+    String scope =
+        numbers.isEmpty() || random.nextInt(4) > 0
+            ? choose(SCOPES)
+            : Scopes.ofReview(choose(numbers));
     if (!view.isPrimary()) {
       return Command.newBuilder().setReleaseScope(scope);
     }
     String site = choose(view.state().getSitesList()).getName();
-    return switch (random.nextInt(14)) {
-      case 0, 1 -> Command.newBuilder().setRecallScope(scope);
+    return switch (random.nextInt(16)) {
+      case 0, 1 -> Commands.createRecall(scope);
       case 2 -> Commands.createProtect(choose(PATTERNS));
       case 3, 4 -> Command.newBuilder().setUnprotectPattern(choose(PATTERNS));
       case 5 -> Commands.createReserve(site, random.nextInt(25));
@@ -96,7 +98,9 @@ final class Workload {
                   LeasePin.newBuilder().setScope(scope).setSite(random.nextBoolean() ? site : ""));
       case 7 -> Command.newBuilder().setSkipNumbersThrough(random.nextInt(80));
       case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(30) == 0);
-      default -> Commands.createGrant(scope, site);
+      case 10 -> Commands.createPlacement(view);
+      case 11 -> Commands.createLoan(scope, site);
+      default -> Commands.createGrant(scope, site).setActor(Commands.createActor(1));
     };
   }
 
@@ -148,13 +152,7 @@ final class Workload {
       case 4 -> command.setNumber(comment.getReviewNumber()).setDeleteCommentId(comment.getId());
       case 5, 6 ->
           command.setMerge(
-              CommitMerge.newBuilder()
-                  .setExpectedVersion(review.getVersion())
-                  .setOldTargetId(view.refs().getObjectId("refs/heads/main"))
-                  .setNewTargetId(createObjectId())
-                  .setTally(
-                      VoteTally.newBuilder()
-                          .addApprovers(ReviewUser.newBuilder().setId(3).setLogin("user3")))
+              Commands.createMerge(view, review, createObjectId())
                   .setDeleteSourceBranch(random.nextBoolean()));
       default ->
           command.setPublish(

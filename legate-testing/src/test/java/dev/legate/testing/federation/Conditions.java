@@ -7,12 +7,12 @@ import dev.legate.testing.cluster.ClusterClient;
 import java.util.concurrent.Callable;
 
 /** Waits that the federation tests share. */
-final class Conditions {
+public final class Conditions {
   static final String STATUS_PATH = "/api/legate/v1/status";
 
   private Conditions() {}
 
-  static void waitUntil(String description, Callable<Boolean> condition) {
+  public static void waitUntil(String description, Callable<Boolean> condition) {
     await(description)
         .atMost(ClusterClient.TIMEOUT)
         .ignoreExceptionsInstanceOf(CommandException.class)

@@ -27,7 +27,7 @@ class ForwardingTest {
   private final TestSite frankfurt = cluster.primary();
   private final TestSite bangalore = cluster.replica();
   private final TestUser user = cluster.createUser("asha");
-  private final TestProject project = cluster.createProject(user);
+  private final TestProject project = cluster.createProjectWithMain(user);
   private final TrackedBranch branch = new TrackedBranch(user, project, "fix-login");
 
   @Test
@@ -68,7 +68,7 @@ class ForwardingTest {
   }
 
   @Test
-  void creationRecallsTheLeaseOfADeletedBranchBelowTheName() throws IOException {
+  void creationBorrowsTheLeaseOfADeletedBranchBelowTheName() throws IOException {
     TrackedBranch nested = new TrackedBranch(user, project, "fix-login/part");
     nested.push(bangalore);
     SmartHttpClient client = bangalore.smartHttp(user, project);
@@ -80,7 +80,8 @@ class ForwardingTest {
 
     branch.push(frankfurt);
 
-    assertThat(nested.getOwner(frankfurt)).isEqualTo("frankfurt");
+    assertThat(branch.getOwner(frankfurt)).isEqualTo("frankfurt");
+    waitUntil("the lease's return", () -> nested.getOwner(frankfurt).equals("bangalore"));
   }
 
   @Test

@@ -30,6 +30,11 @@ class SimulationTest {
   }
 
   @Test
+  void keepsPromisesInAllShortSchedulesAroundAMerge() {
+    assertThat(ModelSearch.searchWithReview(2, 3)).isGreaterThan(1000);
+  }
+
+  @Test
   void keepsPromisesInAllShortSchedulesOfThreeSites() {
     assertThat(ModelSearch.search(3, 2)).isGreaterThan(1000);
   }

@@ -1,0 +1,80 @@
+package dev.legate.core.lease;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.review.Reviews;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Derives the desired owner of each scope from the project's state alone, so a move that a cut or a
+ * crash interrupted needs no memory of the request that started it.
+ */
+public final class Placement {
+  /** {@code owner} equals {@code target} if the move only ends a loan. */
+  public record Move(String scope, String owner, String target) {
+    /** Returns the other party to the next step of {@code primary}. */
+    public String getPeer(String primary) {
+      return owner.equals(primary) ? target : owner;
+    }
+  }
+
+  private Placement() {}
+
+  /** Returns a move for each scope that is not with its desired owner. */
+  public static List<Move> planMoves(ProjectView view) {
+    if (!view.exists() || view.isClosed()) {
+      return List.of();
+    }
+    Set<String> scopes = new TreeSet<>(view.leases().listScopesOnLoan());
+    view.leases().listPins().forEach(pin -> scopes.add(pin.getScope()));
+    ReviewLoans.listReviews(view).forEach(review -> scopes.add(Reviews.getScope(review)));
+    return scopes.stream().flatMap(scope -> planMove(view, scope).stream()).toList();
+  }
+
+  /** Returns empty if {@code scope} is in place, or a protection rule keeps it at the primary. */
+  public static Optional<Move> planMove(ProjectView view, String scope) {
+    String owner = Scopes.getOwner(view, scope);
+    Optional<String> branchOwner =
+        Scopes.findBranchReview(view, scope)
+            .map(review -> view.leases().getOwner(Reviews.getSourceRef(review)));
+    if (branchOwner.isPresent()) {
+      return branchOwner
+          .filter(target -> !target.equals(owner))
+          .map(target -> new Move(scope, owner, target));
+    }
+    String primary = view.state().getPrimary();
+    Optional<String> homeSite = view.leases().findLoan(scope).map(Lease::getHomeSite);
+    return view.leases()
+        .findExactPin(scope)
+        .map(LeasePin::getSite)
+        .or(() -> homeSite)
+        .map(site -> view.findSite(site).map(SiteState::getRetired).orElse(true) ? primary : site)
+        .filter(target -> !target.equals(owner) || homeSite.isPresent())
+        .filter(target ->
+            target.equals(primary) || Protection.findPatternBlockingGrant(view, scope).isEmpty())
+        .map(target -> new Move(scope, owner, target));
+  }
+
+  /** Takes this site's next step in the move of {@code scope}, if there is one. */
+  public static void advanceMove(CommandContext context, String scope) {
+    Optional<Move> move = planMove(context.view(), scope);
+    if (move.isEmpty()) {
+      return;
+    }
+    if (!context.view().isPrimary()) {
+      Leases.release(context, scope);
+    } else if (move.get().owner().equals(context.site())) {
+      Leases.setRow(context, scope, move.get().target());
+    } else {
+      Leases.recall(context, scope);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewLoan;
+import dev.legate.core.proto.ReviewOrBuilder;
+import java.util.List;
+
+/**
+ * Separates a review from its source branch's lease for a merge at another site. The branch stays
+ * writable meanwhile, and the review catches up with it once one site owns both again.
+ */
+public final class ReviewLoans {
+  private ReviewLoans() {}
+
+  /** Returns the reviews that are on loan. */
+  public static List<Review> listReviews(ProjectView view) {
+    return new ReviewView(view).listIndexed(ReviewIndex.ON_LOAN);
+  }
+
+  /** Returns the reviews for which this site must call {@link #endLoan}. */
+  public static List<Review> listReturnedReviews(ProjectView view) {
+    return listReviews(view).stream()
+        .filter(review -> view.leases().getOwner(Reviews.getScope(review)).equals(view.site()))
+        .filter(review -> view.leases().getOwner(Reviews.getSourceRef(review)).equals(view.site()))
+        .toList();
+  }
+
+  /** Makes the review a scope of its own. The caller sets that scope's row in the same record. */
+  public static void startLoan(CommandContext context, Review review) {
+    long sourceVersion = context.view().refs().getState(Reviews.getSourceRef(review)).getVersion();
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    writer.setLoan(ReviewLoan.newBuilder().setSourceVersion(sourceVersion));
+    writer.commit();
+  }
+
+  /** Applies to the review what happened to its branch, and to the branch what the merge asked. */
+  public static void endLoan(CommandContext context, Review review) {
+    List<RefHistoryEntry> updates = listSourceUpdates(context.view(), review);
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    writer.clearLoan();
+    if (updates.stream().anyMatch(update -> update.getNewId().isEmpty())) {
+      writer.detach();
+    } else if (Reviews.isOpen(review)) {
+      writer.advanceToSourceTip();
+    }
+    writer.commit();
+    if (review.getLoan().getDeleteSourceBranch() && updates.isEmpty()) {
+      BranchReviews.deleteMergedSource(context, review);
+    }
+  }
+
+  /** Returns the user on whose behalf {@link #endLoan} writes: the last pusher, or the merger. */
+  public static Actor getEndingActor(ProjectView view, Review review) {
+    List<RefHistoryEntry> updates = listSourceUpdates(view, review);
+    Actor.Builder actor = Actor.newBuilder();
+    if (updates.isEmpty()) {
+      actor.setUserId(review.getClosedBy().getId()).setLogin(review.getClosedBy().getLogin());
+    } else {
+      actor.setUserId(updates.getLast().getUserId()).setLogin(updates.getLast().getUser());
+    }
+    return actor.build();
+  }
+
+  /** Refuses the merge of a head that this site knows to be superseded. */
+  public static void requireSourceUnchanged(ProjectView view, Review review) {
+    if (review.hasLoan() && Reviews.isOpen(review) && !listSourceUpdates(view, review).isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the source branch %s changed during the merge of review #%d"
+              .formatted(review.getSourceBranch(), review.getNumber()));
+    }
+  }
+
+  static void requireNoLoan(ReviewOrBuilder review) {
+    if (review.hasLoan()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "review #%d has a pending merge; try again when it has ended"
+              .formatted(review.getNumber()));
+    }
+  }
+
+  private static List<RefHistoryEntry> listSourceUpdates(ProjectView view, Review review) {
+    return view.refs()
+        .listHistory(
+            Reviews.getSourceRef(review),
+            review.getLoan().getSourceVersion() + 1,
+            Integer.MAX_VALUE);
+  }
+}

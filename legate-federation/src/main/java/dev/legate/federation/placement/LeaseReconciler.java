@@ -1,0 +1,180 @@
+package dev.legate.federation.placement;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.cache.CacheBuilder;
+import dev.legate.cluster.RecordListener;
+import dev.legate.core.ProjectView;
+import dev.legate.core.lease.Placement;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Project;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.LeaseSteps;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Carries out the moves that {@link Placement} plans, at the primary's shard leaders. A project is
+ * examined after each record that can misplace a lease, and then until no move remains. A new
+ * leader examines all of its projects once, so nothing here needs to be durable.
+ */
+public final class LeaseReconciler implements RecordListener {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final int PROJECTS_PER_SWEEP_STEP = 1000;
+  private static final int MAX_CONCURRENT_PROJECT_COUNT = 64;
+  private static final long SWEEP_FINISHED = -1;
+
+  private record ProjectScope(long projectId, String scope) {}
+
+  private final LocalSite site;
+  private final Links links;
+  private final LeaseSteps leaseSteps;
+  private final Set<Long> dirtyProjectIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastSweptProjectId = new AtomicLong(SWEEP_FINISHED);
+  private final Set<ProjectScope> recentLoans;
+
+  public LeaseReconciler(LocalSite site, Links links, LeaseSteps leaseSteps) {
+    this.site = site;
+    this.links = links;
+    this.leaseSteps = leaseSteps;
+    this.recentLoans =
+        Collections.newSetFromMap(
+            CacheBuilder.newBuilder()
+                .expireAfterWrite(site.config().linkTimeout())
+                .<ProjectScope, Boolean>build()
+                .asMap());
+  }
+
+  public void start() {
+    site.tasks().repeat("reconcile leases", INTERVAL, this::reconcileProjects);
+  }
+
+  public void onLeadershipChanged(int shardId, boolean leader) {
+    if (leader) {
+      lastSweptProjectId.set(0);
+    }
+  }
+
+  @Override
+  public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
+    if (site.topology().isPrimary()) {
+      records.stream()
+          .flatMap(logged -> EarlyRecords.flatten(logged.record()))
+          .flatMap(record -> record.getChangesList().stream())
+          .forEach(change -> observeChange(projectId, change));
+    }
+  }
+
+  private void observeChange(long projectId, Change change) {
+    if (!change.getLease().getHomeSite().isEmpty()) {
+      recentLoans.add(new ProjectScope(projectId, change.getLease().getScope()));
+    }
+    if (change.hasLease() || change.hasPin() || change.hasProtection() || change.hasSite()) {
+      dirtyProjectIds.add(projectId);
+    }
+  }
+
+  private void reconcileProjects() {
+    if (!site.topology().isPrimary() || site.isRecovering()) {
+      return;
+    }
+    advanceSweep();
+    for (long projectId : List.copyOf(dirtyProjectIds)) {
+      if (runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
+          && !runningProjectIds.contains(projectId)) {
+        // Removed first, so that a record which is applied meanwhile adds the project again.
+        dirtyProjectIds.remove(projectId);
+        boolean settled = false;
+        try {
+          settled = !isLeader(projectId) || reconcileProject(projectId);
+        } finally {
+          if (!settled) {
+            dirtyProjectIds.add(projectId);
+          }
+        }
+      }
+    }
+  }
+
+  private void advanceSweep() {
+    long lastId = lastSweptProjectId.get();
+    if (lastId != SWEEP_FINISHED) {
+      site.cluster().syncCatalog();
+      List<Long> projectIds =
+          site.catalog()
+              .streamProjectsById(lastId)
+              .limit(PROJECTS_PER_SWEEP_STEP)
+              .map(Project::getId)
+              .toList();
+      dirtyProjectIds.addAll(projectIds);
+      lastSweptProjectId.compareAndSet(
+          lastId, projectIds.isEmpty() ? SWEEP_FINISHED : projectIds.getLast());
+    }
+  }
+
+  private boolean isLeader(long projectId) {
+    return site.cluster().isLocal(projectId)
+        && site.cluster().isLeader(site.cluster().locate(projectId).shardId());
+  }
+
+  /** Starts the moves that are possible now, and returns whether every lease is in place. */
+  private boolean reconcileProject(long projectId) {
+    return site.readStale(
+        projectId,
+        view -> {
+          List<Placement.Move> moves = Placement.planMoves(view);
+          Map<String, List<String>> scopesByPeer =
+              moves.stream()
+                  .filter(move -> links.isReachable(move.owner()))
+                  .filter(move -> links.isReachable(move.target()))
+                  .filter(move -> !mayBeInUse(view, move.scope()))
+                  .collect(
+                      groupingBy(
+                          move -> move.getPeer(site.name()),
+                          mapping(Placement.Move::scope, toList())));
+          if (!scopesByPeer.isEmpty()) {
+            runningProjectIds.add(projectId);
+            site.tasks().start("place leases", () -> placeScopes(projectId, scopesByPeer));
+          }
+          return moves.isEmpty();
+        });
+  }
+
+  /**
+   * Returns whether the request that borrowed {@code scope} may still be running. A wrong answer
+   * only makes that request borrow it again.
+   */
+  private boolean mayBeInUse(ProjectView view, String scope) {
+    boolean openReview =
+        Scopes.parseReviewNumber(scope)
+            .flatMap(new ReviewView(view)::findReview)
+            .filter(Reviews::isOpen)
+            .isPresent();
+    long ageMillis = site.clock().millis() - view.leases().findLongestMatch(scope).getSinceMillis();
+    // A merge can compute for as long as its caller waits.
+    return recentLoans.contains(new ProjectScope(view.projectId(), scope))
+        || (openReview && Math.abs(ageMillis) < site.config().progressTimeout().toMillis());
+  }
+
+  private void placeScopes(long projectId, Map<String, List<String>> scopesByPeer) {
+    try {
+      scopesByPeer.forEach((peer, scopes) -> leaseSteps.placeAll(projectId, peer, scopes));
+    } finally {
+      runningProjectIds.remove(projectId);
+    }
+  }
+}
