@@ -101,7 +101,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             context.consensus(),
             id -> shards.get(id).client(),
             foundingTopology);
-    RetentionEnforcer retention = new RetentionEnforcer(this, context.config());
+    RetentionEnforcer retention = new RetentionEnforcer(this, context.config(), context.meters());
     tasks =
         List.of(
             new PeriodicTask(

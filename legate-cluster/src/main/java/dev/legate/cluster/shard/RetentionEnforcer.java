@@ -1,5 +1,7 @@
 package dev.legate.cluster.shard;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -9,12 +11,14 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.core.RefusedException;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.storage.ProjectObjects;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,12 +40,14 @@ public final class RetentionEnforcer {
 
   private final SiteCluster cluster;
   private final ClusterConfig config;
+  private final FailureIsolator isolator;
   private final Set<Long> pruneCandidates = ConcurrentHashMap.newKeySet();
   private final Cache<Long, Boolean> recentlyPruned;
 
-  public RetentionEnforcer(SiteCluster cluster, ClusterConfig config) {
+  public RetentionEnforcer(SiteCluster cluster, ClusterConfig config, MeterRegistry meters) {
     this.cluster = cluster;
     this.config = config;
+    this.isolator = new FailureIsolator("retention", meters);
     recentlyPruned =
         Caffeine.newBuilder()
             .expireAfterWrite(Comparators.min(MAX_PRUNE_INTERVAL, config.recordRetention()))
@@ -62,7 +68,7 @@ public final class RetentionEnforcer {
     cluster.listShards().stream()
         .map(ShardLocation::shardId)
         .filter(cluster::isLeader)
-        .forEach(shardId -> trimShard(shardId, trim));
+        .forEach(shardId -> isolator.runTask("shard " + shardId, () -> trimShard(shardId, trim)));
   }
 
   /** Prunes projects that have lost records, because only that can unpin objects. */
@@ -70,7 +76,7 @@ public final class RetentionEnforcer {
     for (long projectId : List.copyOf(pruneCandidates)) {
       if (recentlyPruned.asMap().putIfAbsent(projectId, true) == null) {
         pruneCandidates.remove(projectId);
-        pruneProject(projectId);
+        isolator.runTask("project " + projectId, () -> pruneProject(projectId));
       }
     }
   }
@@ -96,19 +102,20 @@ public final class RetentionEnforcer {
         due = listDue(shardId, trim, stuck)) {
       for (List<Long> projectIds : Lists.partition(due, TRIMS_PER_ENTRY)) {
         List<LogState> before = readLogStates(shardId, projectIds);
-        cluster
-            .submitAll(
+        List<CommandResult> results =
+            cluster.submitAll(
                 projectIds.stream()
                     .map(id -> Command.newBuilder().setProjectId(id).setTrimLog(trim).build())
-                    .toList())
-            .forEach(RefusedException::requireAccepted);
+                    .toList());
         List<LogState> after = readLogStates(shardId, projectIds);
         for (int i = 0; i < projectIds.size(); i++) {
+          CommandResult result = results.get(i);
+          isolator.runTask("project " + projectIds.get(i), () -> requireAccepted(result));
           if (after.get(i).getTrimmedPosition() > before.get(i).getTrimmedPosition()) {
             pruneCandidates.add(projectIds.get(i));
           } else if (after.get(i).getPayloadTrimmedPosition()
               == before.get(i).getPayloadTrimmedPosition()) {
-            // A peer has yet to acknowledge the oldest record.
+            // The trim failed, or a peer has yet to acknowledge the oldest record.
             stuck.add(projectIds.get(i));
           }
         }

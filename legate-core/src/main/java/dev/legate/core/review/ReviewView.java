@@ -130,6 +130,11 @@ public final class ReviewView {
     return tables.list(ReviewTables.REVISIONS, Key.of(number));
   }
 
+  public List<Revision> listLatestRevisions(int number, int limit) {
+    Key prefix = Key.of(number);
+    return tables.listRange(ReviewTables.REVISIONS, prefix, prefix, ScanOrder.DESCENDING, limit);
+  }
+
   /** Returns a revision, the current one for 0, or refuses with {@code NOT_FOUND}. */
   public Revision getRevision(Review review, int revision) {
     if (revision == 0) {
@@ -148,6 +153,11 @@ public final class ReviewView {
     return tables.list(ReviewTables.EVENTS, Key.of(number));
   }
 
+  /** Visits the events in {@link WriteStamps#ORDER} until the visitor returns false. */
+  public void scanEvents(int number, Predicate<ReviewEvent> visitor) {
+    tables.scan(ReviewTables.EVENTS, Key.of(number), ScanOrder.ASCENDING, visitor);
+  }
+
   public ReviewActivity getActivity(int number) {
     return tables
         .find(ReviewTables.ACTIVITY, Key.of(number))
@@ -160,12 +170,17 @@ public final class ReviewView {
    */
   public List<Comment> listAllCommentHeaders(int number) {
     List<Comment> headers = new ArrayList<>();
+    scanCommentHeaders(number, headers::add);
+    return headers;
+  }
+
+  /** Visits what {@link #listAllCommentHeaders} returns, until the visitor returns false. */
+  public void scanCommentHeaders(int number, Predicate<Comment> visitor) {
     tables.scan(
         ReviewTables.COMMENTS,
         Key.of(number),
         ScanOrder.ASCENDING,
-        row -> headers.add(toHeader(row)));
-    return headers;
+        row -> visitor.test(toHeader(row)));
   }
 
   /** Returns the headers of the comments that are not deleted, in {@link WriteStamps#ORDER}. */

@@ -63,7 +63,7 @@ public final class ReviewModule implements AutoCloseable {
             store,
             mergeChecker,
             merges);
-    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster);
+    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, meters);
     search =
         new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());

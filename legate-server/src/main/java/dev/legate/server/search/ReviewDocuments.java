@@ -1,8 +1,6 @@
 package dev.legate.server.search;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Lists;
-import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
@@ -10,8 +8,10 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.search.SearchQuery.Condition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -41,6 +41,7 @@ final class ReviewDocuments {
   static final String UPDATE_TIME_VALUES = "updateTime";
 
   private static final int MAX_TEXT_LENGTH = 1 << 20;
+  private static final int MAX_REVISION_COUNT = 5000;
   private static final Pattern COMMIT_PREFIX = Pattern.compile("[0-9a-f]{7,40}");
 
   /** The analyzer would keep "Login.java" and "max_size" whole, hiding the words in them. */
@@ -63,7 +64,28 @@ final class ReviewDocuments {
   static Document createDocument(int shardId, ReviewView view, Review review) {
     long projectId = view.project().projectId();
     int number = review.getNumber();
-    List<Comment> comments = Lists.transform(view.listCommentHeaders(number), view::loadBody);
+    StringBuilder text =
+        new StringBuilder(
+            String.join(
+                "\n",
+                review.getTitle(),
+                review.getDescription(),
+                review.getSourceBranch(),
+                review.getTopic()));
+    Set<String> commenters = new HashSet<>();
+    view.scanCommentHeaders(
+        number,
+        header -> {
+          if (!header.getDeleted()) {
+            commenters.add(header.getAuthor().getLogin());
+            if (text.length() < MAX_TEXT_LENGTH) {
+              text.append('\n').append(view.loadBody(header).getBody());
+            }
+          }
+          return true;
+        });
+    String words = WORD_JOINERS.replaceFrom(SearchQuery.normalize(text.toString()), ' ');
+
     Document document = new Document();
     for (Term term :
         List.of(
@@ -79,10 +101,9 @@ final class ReviewDocuments {
     document.add(
         new NumericDocValuesField(
             UPDATE_TIME_VALUES, view.getActivity(number).getUpdatedAtMillis()));
-    document.add(
-        new TextField(SearchField.TEXT.name(), collectText(review, comments), Field.Store.NO));
+    document.add(new TextField(SearchField.TEXT.name(), words, Field.Store.NO));
     for (SearchField field : SearchField.values()) {
-      streamKeywords(field, view, review, comments)
+      streamKeywords(field, view, review, commenters)
           .distinct()
           .forEach(value ->
               document.add(
@@ -137,14 +158,14 @@ final class ReviewDocuments {
   }
 
   private static Stream<String> streamKeywords(
-      SearchField field, ReviewView view, Review review, List<Comment> comments) {
+      SearchField field, ReviewView view, Review review, Set<String> commenters) {
     return switch (field) {
       case STATE -> listStates(review).stream();
       case AUTHOR -> Stream.of(review.getAuthor().getLogin());
       case REVIEWER -> review.getReviewersList().stream().map(ReviewUser::getLogin);
       case ATTENTION ->
           view.listAttention(review.getNumber()).stream().map(entry -> entry.getUser().getLogin());
-      case COMMENTER -> comments.stream().map(comment -> comment.getAuthor().getLogin());
+      case COMMENTER -> commenters.stream();
       case LABEL -> review.getLabelsList().stream();
       case TARGET -> Stream.of(review.getTargetBranch());
       case SOURCE -> Stream.of(review.getSourceBranch());
@@ -154,7 +175,8 @@ final class ReviewDocuments {
       case COMMIT ->
           Stream.concat(
               Stream.of(review.getMergeCommitId()),
-              view.listRevisions(review.getNumber()).stream().map(Revision::getHeadId));
+              view.listLatestRevisions(review.getNumber(), MAX_REVISION_COUNT).stream()
+                  .map(Revision::getHeadId));
       case TEXT, PROJECT, PROJECT_OWNER -> Stream.empty();
     };
   }
@@ -167,22 +189,5 @@ final class ReviewDocuments {
       states.add("draft");
     }
     return states;
-  }
-
-  private static String collectText(Review review, List<Comment> comments) {
-    StringBuilder text =
-        new StringBuilder(
-            String.join(
-                "\n",
-                review.getTitle(),
-                review.getDescription(),
-                review.getSourceBranch(),
-                review.getTopic()));
-    for (Comment comment : comments) {
-      if (text.length() < MAX_TEXT_LENGTH) {
-        text.append('\n').append(comment.getBody());
-      }
-    }
-    return WORD_JOINERS.replaceFrom(SearchQuery.normalize(text.toString()), ' ');
   }
 }

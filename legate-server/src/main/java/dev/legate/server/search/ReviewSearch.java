@@ -32,6 +32,10 @@ public final class ReviewSearch {
           "Search/SearchShard",
           ShardSearchRequest.getDefaultInstance(),
           ShardSearchResponse.getDefaultInstance());
+  private static final RpcMethod<ShardMatch, ShardMatch> LOAD_MATCH =
+      RpcMethod.unary(
+          "Search/LoadMatch", ShardMatch.getDefaultInstance(), ShardMatch.getDefaultInstance());
+  private static final int MAX_CONCURRENT_LOADS = 25;
   private static final int DASHBOARD_SECTION_SIZE = 25;
   private static final Comparator<ShardMatch> RESULT_ORDER =
       Comparator.comparingLong(ShardMatch::getSortKey)
@@ -59,13 +63,15 @@ public final class ReviewSearch {
         .register(
             SEARCH_SHARD,
             (_, request) ->
-                searcher.loadAll(
-                    searcher.searchShard(
-                        authenticator
-                            .authenticateCredential(request.getCredential())
-                            .orElseThrow(() ->
-                                new RefusedException(Code.FORBIDDEN, "the credential was revoked")),
-                        request)));
+                searcher.searchShard(
+                    authenticator
+                        .authenticateCredential(request.getCredential())
+                        .orElseThrow(() ->
+                            new RefusedException(Code.FORBIDDEN, "the credential was revoked")),
+                    request));
+    cluster
+        .rpcServer()
+        .register(LOAD_MATCH, (_, match) -> ShardSearcher.loadMatch(match, cluster::read));
   }
 
   /** Searches every project that {@code principal} can read, or refuses an invalid query. */
@@ -115,11 +121,7 @@ public final class ReviewSearch {
                 .flatMap(Optional::stream)
                 .map(response -> response.getMatches(index))
                 .toList())
-        .map(matches ->
-            new SearchResult(
-                mergeMatches(principal, matches, offset, limit),
-                matches.stream().mapToInt(ShardMatches::getTotalCount).sum(),
-                incomplete))
+        .map(matches -> mergeMatches(principal, matches, offset, limit, incomplete))
         .toList();
   }
 
@@ -143,19 +145,37 @@ public final class ReviewSearch {
         .tryCall(shard, request, local -> localSearcher.searchShard(principal, local));
   }
 
-  private List<ReviewHit> mergeMatches(
-      Principal principal, List<ShardMatches> matches, int offset, int limit) {
-    return matches.stream()
-        .flatMap(shard -> shard.getFirstMatchesList().stream())
-        .sorted(RESULT_ORDER)
-        .skip(offset)
-        .limit(Math.min(limit, MAX_RESULT_COUNT - offset))
-        .flatMap(match -> localSearcher.loadMatch(match).stream())
-        .flatMap(match ->
-            authorizer
-                .findAccess(principal, match.getProjectId())
-                .map(access -> ReviewHit.decode(access.project(), match))
-                .stream())
-        .toList();
+  /** Loads only the reviews of the requested page. */
+  private SearchResult mergeMatches(
+      Principal principal, List<ShardMatches> matches, int offset, int limit, boolean incomplete) {
+    List<Optional<ShardMatch>> page =
+        matches.stream()
+            .flatMap(shard -> shard.getFirstMatchesList().stream())
+            .sorted(RESULT_ORDER)
+            .skip(offset)
+            .limit(Math.min(limit, MAX_RESULT_COUNT - offset))
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOADS, this::loadMatch))
+            .toList();
+    return new SearchResult(
+        page.stream()
+            .flatMap(Optional::stream)
+            .filter(match -> !match.getReview().isEmpty())
+            .flatMap(match ->
+                authorizer
+                    .findAccess(principal, match.getProjectId())
+                    .map(access -> ReviewHit.decode(access.project(), match))
+                    .stream())
+            .toList(),
+        matches.stream().mapToInt(ShardMatches::getTotalCount).sum(),
+        incomplete || page.contains(Optional.<ShardMatch>empty()));
+  }
+
+  private Optional<ShardMatch> loadMatch(ShardMatch match) {
+    // The search has already brought a local copy of the shard up to date.
+    return new ShardQuery<>(cluster, LOAD_MATCH)
+        .tryCall(
+            cluster.locate(match.getProjectId()),
+            match,
+            local -> ShardSearcher.loadMatch(local, cluster::readStale));
   }
 }

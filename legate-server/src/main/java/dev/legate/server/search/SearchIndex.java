@@ -3,6 +3,7 @@ package dev.legate.server.search;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewFeedEntry;
 import dev.legate.core.review.ReviewFeed;
@@ -19,6 +20,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -37,6 +39,7 @@ final class SearchIndex implements AutoCloseable {
   private static final double MAX_CACHED_SEGMENT_MEGABYTES = 2;
   private static final double MAX_CACHED_MEGABYTES = 8;
 
+  private final FailureIsolator isolator;
   private final Directory directory;
   private final IndexWriter writer;
   private final SearcherManager searchers;
@@ -47,7 +50,8 @@ final class SearchIndex implements AutoCloseable {
   private final Map<Integer, Lock> shardLocks = new ConcurrentHashMap<>();
 
   /** Opens the index in {@code path}. One of another schema version is emptied. */
-  SearchIndex(Path path) throws IOException {
+  SearchIndex(Path path, FailureIsolator isolator) throws IOException {
+    this.isolator = isolator;
     directory =
         new NRTCachingDirectory(
             FSDirectory.open(path), MAX_CACHED_SEGMENT_MEGABYTES, MAX_CACHED_MEGABYTES);
@@ -146,11 +150,19 @@ final class SearchIndex implements AutoCloseable {
       return;
     }
     for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {
-      Optional<Review> review = view.findReview(changedNumber);
-      if (review.isPresent()) {
-        writer.updateDocument(
-            ReviewDocuments.createKeyTerm(projectId, changedNumber),
-            ReviewDocuments.createDocument(shardId, view, review.get()));
+      Term key = ReviewDocuments.createKeyTerm(projectId, changedNumber);
+      isolator.runTask(
+          key,
+          () -> {
+            Optional<Review> review = view.findReview(changedNumber);
+            if (review.isPresent()) {
+              writer.updateDocument(
+                  key, ReviewDocuments.createDocument(shardId, view, review.get()));
+            }
+          });
+      // Lucene closes the writer unless the failure concerns only that document.
+      if (!writer.isOpen()) {
+        throw new IOException("The index writer is closed", writer.getTragicException());
       }
     }
   }

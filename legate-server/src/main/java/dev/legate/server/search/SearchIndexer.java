@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ public final class SearchIndexer implements AutoCloseable {
 
   private final Path directory;
   private final SiteCluster cluster;
+  private final FailureIsolator isolator;
 
   /** Stops without an interrupt, which would close the files that Lucene is writing. */
   private final ScheduledExecutorService scheduler =
@@ -43,9 +46,10 @@ public final class SearchIndexer implements AutoCloseable {
     T run(SearchIndex index) throws IOException;
   }
 
-  public SearchIndexer(Path directory, SiteCluster cluster) {
+  public SearchIndexer(Path directory, SiteCluster cluster, MeterRegistry meters) {
     this.directory = directory;
     this.cluster = cluster;
+    this.isolator = new FailureIsolator("search", meters);
   }
 
   public void start() {
@@ -84,7 +88,7 @@ public final class SearchIndexer implements AutoCloseable {
       if (discarded && Files.exists(directory)) {
         IOUtils.rm(directory);
       }
-      index = new SearchIndex(directory);
+      index = new SearchIndex(directory, isolator);
       discarded = false;
     }
     return index;

@@ -12,13 +12,13 @@ import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.search.proto.ShardMatch;
-import dev.legate.server.search.proto.ShardMatches;
 import dev.legate.server.search.proto.ShardSearchRequest;
 import dev.legate.server.search.proto.ShardSearchResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.apache.lucene.index.Term;
 
@@ -71,27 +71,9 @@ final class ShardSearcher {
     }
   }
 
-  /** Adds the content of all matches, for a node that does not hold the shard. */
-  ShardSearchResponse loadAll(ShardSearchResponse response) {
-    ShardSearchResponse.Builder loaded = ShardSearchResponse.newBuilder();
-    for (ShardMatches matches : response.getMatchesList()) {
-      loaded
-          .addMatchesBuilder()
-          .setTotalCount(matches.getTotalCount())
-          .addAllFirstMatches(
-              matches.getFirstMatchesList().stream()
-                  .flatMap(match -> loadMatch(match).stream())
-                  .toList());
-    }
-    return loaded.build();
-  }
-
-  /** Adds the content of {@code match}, unless it has it. Returns empty for an erased review. */
-  Optional<ShardMatch> loadMatch(ShardMatch match) {
-    if (!match.getReview().isEmpty()) {
-      return Optional.of(match);
-    }
-    try (ProjectHandle project = cluster.readStale(match.getProjectId())) {
+  /** Adds the content of {@code match}, unless its review has been erased. */
+  static ShardMatch loadMatch(ShardMatch match, LongFunction<ProjectHandle> openProject) {
+    try (ProjectHandle project = openProject.apply(match.getProjectId())) {
       ReviewView view = new ReviewView(project.view());
       int number = match.getNumber();
       return view.findReview(number)
@@ -101,7 +83,8 @@ final class ShardSearcher {
                   .setActivity(view.getActivity(number).toByteString())
                   .addAllAttention(
                       Lists.transform(view.listAttention(number), Attention::toByteString))
-                  .build());
+                  .build())
+          .orElse(match);
     }
   }
 }

@@ -3,15 +3,18 @@ package dev.legate.server.webhook;
 import static dev.legate.server.webhook.LocalEntries.deleteKey;
 import static dev.legate.server.webhook.LocalEntries.putValue;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -19,12 +22,17 @@ import java.util.Optional;
 /**
  * One hook's deliveries in one project, at one snapshot. The methods that change the queue return a
  * command with a compare-and-set, so a deposed leader can neither duplicate nor skip an entry.
+ *
+ * <p>Deliveries complete in order, unless the receiver keeps rejecting one and accepts a later one.
+ * The rejected one is then <i>overtaken</i>: it stays pending, but nothing waits for it.
  */
 final class DeliveryQueue {
   /** Beyond this count, events wait in the project's log, where they take no extra space. */
   private static final int MAX_PENDING_COUNT = 1000;
 
   private static final int RETAINED_COMPLETED_COUNT = 100;
+  private static final int MAX_LISTED_COUNT = 5000;
+  private static final int MAX_DELETIONS_PER_COMMAND = 5000;
 
   private final ProjectView project;
   private final String prefix;
@@ -49,33 +57,63 @@ final class DeliveryQueue {
   }
 
   boolean hasPending() {
-    return getCursor().getLastDeliveryId() > getLastCompletedId();
+    return getCursor().getLastDeliveryId() > getLastCompletedId()
+        || findDueOvertaken(Long.MAX_VALUE).isPresent();
   }
 
   boolean isFull() {
     return getCursor().getLastDeliveryId() - getLastCompletedId() >= MAX_PENDING_COUNT;
   }
 
-  Optional<Entry> findFirstPending() {
+  /** Returns the first pending entry that is not overtaken. */
+  Optional<Entry> findFirst() {
     return findEntry(getLastCompletedId() + 1);
   }
 
-  Optional<Entry> findEntry(long id) {
-    return project
+  /**
+   * Returns a later entry, whose result shows whether the receiver rejects only {@code first}. Each
+   * rejection selects the next one, because several payloads in a row may be at fault.
+   */
+  Optional<Entry> findProbe(Delivery first) {
+    int probeIndex = first.getRejectionCount() - RetryPolicy.REJECTIONS_BEFORE_PROBE;
+    long laterCount = getCursor().getLastDeliveryId() - first.getId();
+    return probeIndex < 0 || laterCount <= 0
+        ? Optional.empty()
+        : findEntry(first.getId() + 1 + probeIndex % laterCount);
+  }
+
+  Optional<Entry> findDueOvertaken(long nowMillis) {
+    List<Long> ids = new ArrayList<>();
+    project
         .local()
-        .find(formatDeliveryKey(id))
-        .map(value ->
-            new Entry(
-                Messages.parse(Delivery.parser(), value),
-                project.local().find(formatPayloadKey(id)).orElseThrow()));
+        .scan(
+            prefix + "overtaken/",
+            ScanOrder.ASCENDING,
+            (_, id) -> !ids.add(Long.valueOf(id.toStringUtf8())));
+    return ids.stream()
+        .flatMap(id -> findEntry(id).stream())
+        .filter(entry -> RetryPolicy.getDueMillis(entry.delivery()) <= nowMillis)
+        .findFirst();
+  }
+
+  Optional<Entry> findEntry(long id) {
+    return findDelivery(id)
+        .map(delivery ->
+            new Entry(delivery, project.local().find(formatPayloadKey(id)).orElseThrow()));
   }
 
   /** Returns the pending and the retained completed deliveries, newest first. */
   List<Delivery> listDeliveries() {
-    return project.local().list(prefix + "delivery/").values().stream()
-        .map(value -> Messages.parse(Delivery.parser(), value))
-        .toList()
-        .reversed();
+    List<Delivery> deliveries = new ArrayList<>();
+    project
+        .local()
+        .scan(
+            prefix + "delivery/",
+            ScanOrder.DESCENDING,
+            (_, value) ->
+                deliveries.add(Messages.parse(Delivery.parser(), value))
+                    && deliveries.size() < MAX_LISTED_COUNT);
+    return deliveries;
   }
 
   /** Appends {@code entries} with new IDs, and moves the cursor in the same commit. */
@@ -93,19 +131,23 @@ final class DeliveryQueue {
             putValue(prefix + "cursor", cursor).setExpectedValue(getCursor().toByteString())));
   }
 
-  /** Stores the result of an attempt on the first pending delivery. Reads nothing. */
+  /** Stores the result of an attempt. A completed delivery overtakes the pending ones before it. */
   Command recordAttempt(Delivery before, Delivery after) {
     LocalWrite.Builder write =
         LocalWrite.newBuilder()
             .addMutations(
                 putValue(formatDeliveryKey(after.getId()), after.toByteString())
                     .setExpectedValue(before.toByteString()));
-    if (!after.getPending()) {
-      long expiredId = after.getId() - RETAINED_COMPLETED_COUNT;
-      write
-          .addMutations(LocalEntries.incrementCounter(prefix + "completed", after.getId() - 1))
-          .addMutations(deleteKey(formatDeliveryKey(expiredId)))
-          .addMutations(deleteKey(formatPayloadKey(expiredId)));
+    long completedId = getLastCompletedId();
+    if (after.getId() < completedId) {
+      write.addMutations(deleteKey(formatOvertakenKey(before)));
+      if (after.getPending()) {
+        markOvertaken(write, after);
+      } else if (after.getId() <= completedId - RETAINED_COMPLETED_COUNT) {
+        deleteEntry(write, after);
+      }
+    } else if (!after.getPending()) {
+      completeThrough(write, after.getId());
     }
     return toCommand(write);
   }
@@ -122,18 +164,43 @@ final class DeliveryQueue {
             .setProcessed(project.log().getApplied()));
   }
 
-  Command deleteAll() {
-    LocalWrite.Builder write = LocalWrite.newBuilder();
-    project
+  List<Command> deleteAll() {
+    List<LocalMutation> deletions = new ArrayList<>();
+    project.local().scan(prefix, ScanOrder.ASCENDING, (key, _) -> deletions.add(deleteKey(key)));
+    return Lists.partition(deletions, MAX_DELETIONS_PER_COMMAND).stream()
+        .map(part -> toCommand(LocalWrite.newBuilder().addAllMutations(part)))
+        .toList();
+  }
+
+  private void completeThrough(LocalWrite.Builder write, long lastId) {
+    long completedId = getLastCompletedId();
+    write.addMutations(LocalEntries.replaceCounter(prefix + "completed", completedId, lastId));
+    for (long id = completedId + 1; id <= lastId; id++) {
+      if (id < lastId) {
+        findDelivery(id).ifPresent(delivery -> markOvertaken(write, delivery));
+      }
+      findDelivery(id - RETAINED_COMPLETED_COUNT)
+          .filter(expired -> !expired.getPending())
+          .ifPresent(expired -> deleteEntry(write, expired));
+    }
+  }
+
+  private void markOvertaken(LocalWrite.Builder write, Delivery delivery) {
+    write.addMutations(
+        putValue(formatOvertakenKey(delivery), LocalEntries.encodeCounter(delivery.getId())));
+  }
+
+  private void deleteEntry(LocalWrite.Builder write, Delivery delivery) {
+    write
+        .addMutations(deleteKey(formatDeliveryKey(delivery.getId())))
+        .addMutations(deleteKey(formatPayloadKey(delivery.getId())));
+  }
+
+  private Optional<Delivery> findDelivery(long id) {
+    return project
         .local()
-        .scan(
-            prefix,
-            ScanOrder.ASCENDING,
-            (key, _) -> {
-              write.addMutations(deleteKey(key));
-              return true;
-            });
-    return toCommand(write);
+        .find(formatDeliveryKey(id))
+        .map(value -> Messages.parse(Delivery.parser(), value));
   }
 
   private long getLastCompletedId() {
@@ -150,5 +217,10 @@ final class DeliveryQueue {
 
   private String formatPayloadKey(long id) {
     return prefix + "payload/" + HexFormat.of().toHexDigits(id);
+  }
+
+  private String formatOvertakenKey(Delivery delivery) {
+    return "%sovertaken/%016x/%016x"
+        .formatted(prefix, RetryPolicy.getDueMillis(delivery), delivery.getId());
   }
 }

@@ -10,9 +10,12 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
@@ -21,7 +24,6 @@ import dev.legate.server.http.Json;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
-import java.io.IOException;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ final class EventEnqueuer {
   private final Catalog catalog;
   private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
+  private final FailureIsolator isolator;
   private final Clock clock;
   private final RecordReader reader;
 
@@ -47,17 +50,19 @@ final class EventEnqueuer {
       Catalog catalog,
       HookStore hooks,
       List<WebhookEvent.Source> sources,
+      FailureIsolator isolator,
       Clock clock) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.hooks = hooks;
     this.sources = sources;
+    this.isolator = isolator;
     this.clock = clock;
     this.reader = new RecordReader(catalog);
   }
 
   /** Enqueues one batch, and returns whether the cursor moved. */
-  boolean enqueueBatch(Project project, Webhook hook) throws IOException {
+  boolean enqueueBatch(Project project, Webhook hook) {
     try (ProjectHandle handle = cluster.read(project.getId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
       LogView log = handle.view().log();
@@ -91,10 +96,9 @@ final class EventEnqueuer {
   }
 
   /** Completes {@code event} with the fields that all events share. */
-  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event)
-      throws IOException {
+  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event) {
     GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
-    ObjectNode payload = event.payload().render();
+    ObjectNode payload = renderEvent(project, event);
     try (ProjectHandle handle = cluster.readStale(project.getId())) {
       payload.set(
           "repository",
@@ -125,6 +129,17 @@ final class EventEnqueuer {
             .setCreatedAtMillis(clock.millis())
             .build();
     return new DeliveryQueue.Entry(delivery, encodePayload(payload));
+  }
+
+  /** Keeps the fields before a failure, so that no event can stop those behind it. */
+  private ObjectNode renderEvent(Project project, WebhookEvent event) {
+    ObjectNode payload = Json.object();
+    String item = "%s %s in project %d".formatted(event.name(), event.key(), project.getId());
+    return switch (isolator.runTask(item, () -> event.payload().putFields(payload))) {
+      case SUCCEEDED -> payload;
+      case FAILED -> payload.put("truncated", true);
+      case POSTPONED -> throw new RefusedException(Code.UNAVAILABLE, "cannot render " + item);
+    };
   }
 
   /** Shortens a payload that would not fit in one command, keeping its refs and IDs. */
@@ -167,7 +182,7 @@ final class EventEnqueuer {
     }
 
     @Override
-    public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) throws IOException {
+    public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
       int index = -1;
       for (ProjectRecord record : records) {
         for (WebhookEvent event : createEvents(project, hook, handle, record)) {
@@ -193,8 +208,7 @@ final class EventEnqueuer {
   }
 
   private List<WebhookEvent> createEvents(
-      Project project, Webhook hook, ProjectHandle handle, ProjectRecord record)
-      throws IOException {
+      Project project, Webhook hook, ProjectHandle handle, ProjectRecord record) {
     List<WebhookEvent> events = new ArrayList<>();
 
     for (WebhookEvent.Source source : sources) {

@@ -73,7 +73,7 @@ final class HookStore {
         throw new RefusedException(Code.INVALID, "this site has used all of its webhook IDs");
       }
       try {
-        catalog.writeLocal(List.of(LocalEntries.incrementCounter(COUNTER_KEY, counter)));
+        catalog.writeLocal(List.of(LocalEntries.replaceCounter(COUNTER_KEY, counter, counter + 1)));
         return idPrefix + (int) counter + 1;
       } catch (RefusedException e) {
         if (e.getCode() != Code.CONFLICT || attempt == MAX_INSERT_ATTEMPTS) {

@@ -1,8 +1,8 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.RefusedException;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
+import dev.legate.cluster.concurrent.FailureIsolator;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -11,19 +11,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs at most one virtual thread for each key, and none for a key without work. */
 final class KeyedWorkers<K> implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(KeyedWorkers.class);
+
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
 
   interface Step<K> {
     /** Returns the delay before the next step, or empty if no work remains. */
-    Optional<Duration> run(K key) throws IOException, InterruptedException;
+    Optional<Duration> run(K key);
   }
 
+  private final FailureIsolator isolator;
   private final Step<K> step;
   private final Semaphore permits;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -31,7 +31,8 @@ final class KeyedWorkers<K> implements AutoCloseable {
   /** For each running worker, whether it was signaled since its current step began. */
   private final Map<K, Boolean> signals = new ConcurrentHashMap<>();
 
-  KeyedWorkers(int maxConcurrentSteps, Step<K> step) {
+  KeyedWorkers(int maxConcurrentSteps, FailureIsolator isolator, Step<K> step) {
+    this.isolator = isolator;
     this.step = step;
     this.permits = new Semaphore(maxConcurrentSteps, true);
   }
@@ -70,16 +71,13 @@ final class KeyedWorkers<K> implements AutoCloseable {
   }
 
   private Optional<Duration> runStep(K key) throws InterruptedException {
+    AtomicReference<Optional<Duration>> delay = new AtomicReference<>(Optional.of(FAILURE_DELAY));
     permits.acquire();
     try {
-      return step.run(key);
-    } catch (RefusedException | OutcomeUnknownException e) {
-      logger.debug("Webhook step will be retried: key={}", key, e);
-    } catch (IOException | RuntimeException e) {
-      logger.warn("Webhook step failed and will be retried: key={}", key, e);
+      isolator.runTask(key, () -> delay.set(step.run(key)));
     } finally {
       permits.release();
     }
-    return Optional.of(FAILURE_DELAY);
+    return requireNonNull(delay.get());
   }
 }

@@ -25,10 +25,8 @@ final class LocalEntries {
     return local.find(key).map(ByteString::toStringUtf8).map(Long::parseLong).orElse(0L);
   }
 
-  /** Increments a counter, unless its value is no longer {@code current}. */
-  static LocalMutation incrementCounter(String key, long current) {
-    return putValue(key, encodeCounter(current + 1))
-        .setExpectedValue(encodeCounter(current))
-        .build();
+  /** Sets a counter, unless its value is no longer {@code current}. */
+  static LocalMutation replaceCounter(String key, long current, long value) {
+    return putValue(key, encodeCounter(value)).setExpectedValue(encodeCounter(current)).build();
   }
 }

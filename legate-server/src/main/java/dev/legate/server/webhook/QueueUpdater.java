@@ -101,10 +101,10 @@ final class QueueUpdater {
     try (ShardHandle shard = cluster.readShard(update.getShardId())) {
       for (long projectId : update.getProjectIdsList()) {
         DeliveryQueue queue = new DeliveryQueue(shard.project(projectId), update.getHook());
-        commands.add(
+        commands.addAll(
             update.getAction() == QueueUpdate.Action.DELETE
                 ? queue.deleteAll()
-                : queue.skipToEnd(update.getHook().getActivatedAtMillis()));
+                : List.of(queue.skipToEnd(update.getHook().getActivatedAtMillis())));
       }
     }
     cluster.submitAll(commands).forEach(RefusedException::requireAccepted);

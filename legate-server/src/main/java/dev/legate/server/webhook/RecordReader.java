@@ -12,7 +12,6 @@ import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.DeliveryCursor;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +24,7 @@ final class RecordReader {
   /** Consumes records that took effect together, from the cursor's {@code event_index} on. */
   interface RecordConsumer {
     /** Returns false if the batch became full before the last event. */
-    boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) throws IOException;
+    boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt);
   }
 
   private final Catalog catalog;
@@ -44,8 +43,7 @@ final class RecordReader {
       ProjectView view,
       ApplicationOrder order,
       DeliveryCursor.Builder cursor,
-      RecordConsumer consumer)
-      throws IOException {
+      RecordConsumer consumer) {
     LogView log = view.log();
     for (int count = 0;
         count < MAX_RECORDS_PER_BATCH && order.getMutations().size() < MAX_RECORDS_PER_BATCH;
@@ -94,8 +92,7 @@ final class RecordReader {
       RecordRebuilder.Result rebuild,
       ApplicationOrder order,
       DeliveryCursor.Builder cursor,
-      RecordConsumer consumer)
-      throws IOException {
+      RecordConsumer consumer) {
     int count = 0;
     for (; count < Math.min(rebuild.records().size(), MAX_RECORDS_PER_BATCH); count++) {
       ProjectRecord record = rebuild.records().get(count);

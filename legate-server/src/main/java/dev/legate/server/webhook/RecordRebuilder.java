@@ -1,8 +1,6 @@
 package dev.legate.server.webhook;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
+import com.google.common.collect.EvictingQueue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
@@ -23,13 +21,9 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.ReviewView;
-import dev.legate.core.review.WriteStamps;
-import dev.legate.server.webhook.RecordSorter.RecordChange;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 
 /**
@@ -43,8 +37,6 @@ final class RecordRebuilder {
       return new Result(records.subList(count, records.size()), truncated, log);
     }
   }
-
-  private record ReviewWrite(WriteStamp stamp, ReviewUser user, ReviewChange.Builder change) {}
 
   private final ProjectView view;
   private final ReviewView reviews;
@@ -63,14 +55,18 @@ final class RecordRebuilder {
   Result rebuildRecords(Project project) {
     addCreation(project);
     view.refs().forEachWrittenName(this::addRefHistory);
-    reviews.listNumbers().forEach(this::addTimeline);
+    for (int number : reviews.listNumbers()) {
+      addTimeline(reviews.getReview(number));
+      reviews.scanCommentHeaders(
+          number,
+          header -> {
+            addComment(header);
+            return true;
+          });
+    }
     reviews.forEachStatus(status ->
-        addReviewWrites(
-            List.of(
-                new ReviewWrite(
-                    status.getCreated(),
-                    status.getCreator(),
-                    ReviewChange.newBuilder().setStatus(status)))));
+        addReviewChange(
+            status.getCreated(), status.getCreator(), ReviewChange.newBuilder().setStatus(status)));
     return new Result(sorter.drainRecords(), sorter.isTruncated(), view.log().state());
   }
 
@@ -79,20 +75,27 @@ final class RecordRebuilder {
     if (isMissing.test(id)) {
       Change change =
           Change.newBuilder().setSite(SiteChange.newBuilder().setJoinedWithIndex(0)).build();
-      sorter.addChain(List.of(new RecordChange(id, Actor.getDefaultInstance(), change)));
+      sorter.addChange(id, Actor.getDefaultInstance(), change);
     }
   }
 
   private void addRefHistory(String name) {
-    List<RecordChange> changes = new ArrayList<>();
+    Queue<RecordId> successor = EvictingQueue.create(1);
     view.refs()
         .scanHistoryBackward(
             name,
-            entry -> isMissing.test(RecordId.of(entry)) && changes.add(toChange(name, entry)));
-    sorter.addChain(changes.reversed());
+            entry -> {
+              RecordId id = RecordId.of(entry);
+              if (!isMissing.test(id)) {
+                return false;
+              }
+              addRefChange(name, entry);
+              successor.forEach(later -> sorter.requireOrder(id, later));
+              return successor.add(id);
+            });
   }
 
-  private RecordChange toChange(String name, RefHistoryEntry entry) {
+  private void addRefChange(String name, RefHistoryEntry entry) {
     Actor actor =
         Actor.newBuilder()
             .setUserId(catalog.findUser(entry.getUser()).map(Account::getId).orElse(0L))
@@ -104,58 +107,65 @@ final class RecordRebuilder {
             .setOldId(entry.getOldId())
             .setNewId(entry.getNewId())
             .setVersion(entry.getVersion());
-    return new RecordChange(RecordId.of(entry), actor, Change.newBuilder().setRef(ref).build());
+    sorter.addChange(RecordId.of(entry), actor, Change.newBuilder().setRef(ref).build());
   }
 
-  private void addTimeline(int number) {
-    List<ReviewWrite> writes = new ArrayList<>();
-    Review current = reviews.getReview(number);
+  private void addTimeline(Review current) {
     Review.Builder review = current.toBuilder();
-    Map<WriteStamp, List<ReviewEvent>> eventsByStamp =
-        reviews.listEvents(number).stream()
-            .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()));
-    eventsByStamp.forEach((stamp, events) -> {
-      events.forEach(event -> applyStateChange(review, event));
-      if (isMissing.test(RecordId.of(stamp))) {
-        setRevision(review, current, reviews.getRevision(current, events.getLast().getRevision()));
-        ReviewUpdate.Builder update =
-            ReviewUpdate.newBuilder().setReview(review).addAllEvents(events);
-        writes.add(
-            new ReviewWrite(
-                stamp, events.getLast().getActor(), ReviewChange.newBuilder().setUpdate(update)));
-      }
-    });
-    for (Comment header : reviews.listAllCommentHeaders(number)) {
-      Comment comment = reviews.loadBody(header);
-      if (!comment.getDeleted()) {
-        writes.add(toWrite(comment.getCreated(), comment.toBuilder().clearEdited().build()));
-      }
-      if (comment.hasEdited()) {
-        writes.add(toWrite(comment.getEdited(), comment));
-      }
+    List<ReviewEvent> recordEvents = new ArrayList<>();
+    reviews.scanEvents(
+        current.getNumber(),
+        event -> {
+          if (!recordEvents.isEmpty()
+              && !recordEvents.getLast().getStamp().equals(event.getStamp())) {
+            addUpdate(review, current, recordEvents);
+            recordEvents.clear();
+          }
+          return recordEvents.add(event);
+        });
+    if (!recordEvents.isEmpty()) {
+      addUpdate(review, current, recordEvents);
     }
-    addReviewWrites(writes);
   }
 
-  private void addReviewWrites(List<ReviewWrite> writes) {
-    sorter.addChain(
-        writes.stream()
-            .filter(write -> isMissing.test(RecordId.of(write.stamp())))
-            .sorted(Comparator.comparing(ReviewWrite::stamp, WriteStamps.ORDER))
-            .map(write ->
-                new RecordChange(
-                    RecordId.of(write.stamp()),
-                    Actor.newBuilder()
-                        .setUserId(write.user().getId())
-                        .setLogin(write.user().getLogin())
-                        .build(),
-                    Change.newBuilder().setReview(write.change()).build()))
-            .toList());
+  /** Advances {@code review} by the {@code events} of one record. */
+  private void addUpdate(Review.Builder review, Review current, List<ReviewEvent> events) {
+    events.forEach(event -> applyStateChange(review, event));
+    ReviewEvent last = events.getLast();
+    if (isMissing.test(RecordId.of(last.getStamp()))) {
+      setRevision(review, current, reviews.getRevision(current, last.getRevision()));
+      ReviewUpdate.Builder update =
+          ReviewUpdate.newBuilder().setReview(review).addAllEvents(events);
+      addReviewChange(
+          last.getStamp(), last.getActor(), ReviewChange.newBuilder().setUpdate(update));
+    }
   }
 
-  private static ReviewWrite toWrite(WriteStamp stamp, Comment comment) {
-    return new ReviewWrite(
-        stamp, comment.getAuthor(), ReviewChange.newBuilder().setComment(comment));
+  private void addComment(Comment header) {
+    if (!header.getDeleted()) {
+      addCommentVersion(header.getCreated(), header.toBuilder().clearEdited());
+    }
+    if (header.hasEdited()) {
+      addCommentVersion(header.getEdited(), header.toBuilder());
+    }
+  }
+
+  private void addCommentVersion(WriteStamp stamp, Comment.Builder comment) {
+    RecordId id = RecordId.of(stamp);
+    if (sorter.hasCapacityFor(id) && isMissing.test(id)) {
+      comment.setBody(reviews.loadBody(comment.build()).getBody());
+    }
+    addReviewChange(stamp, comment.getAuthor(), ReviewChange.newBuilder().setComment(comment));
+  }
+
+  private void addReviewChange(WriteStamp stamp, ReviewUser user, ReviewChange.Builder change) {
+    if (isMissing.test(RecordId.of(stamp))) {
+      sorter.addChange(
+          RecordId.of(stamp),
+          Actor.newBuilder().setUserId(user.getId()).setLogin(user.getLogin()).build(),
+          Change.newBuilder().setReview(change).build(),
+          stamp.getLogicalTime());
+    }
   }
 
   private static void applyStateChange(Review.Builder review, ReviewEvent event) {

@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import com.google.common.collect.TreeMultiset;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
@@ -14,93 +15,144 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Groups changes into their records, and sorts the records topologically. */
+/**
+ * Groups changes into their records, and sorts the records topologically. It keeps only the first
+ * records of each stream; the others need another pass.
+ */
 final class RecordSorter {
-  /** Bounds the heap. The records beyond it need another pass. */
-  private static final int MAX_RECORDS_PER_STREAM = 10_000;
+  private static final int MAX_BYTES_PER_STREAM = 6 << 20;
 
+  /** The heap that a change needs beyond its encoded size. */
+  private static final int CHANGE_OVERHEAD_BYTES = 600;
+
+  private static final long NO_LOGICAL_TIME = Long.MAX_VALUE;
   private static final Comparator<RecordId> STREAM_ORDER =
       Comparator.comparingLong(RecordId::sequence).thenComparingLong(RecordId::timeMillis);
-
-  record RecordChange(RecordId id, Actor actor, Change change) {}
 
   /** Records that were applied early are ordered only among themselves. */
   private record StreamKey(String origin, boolean appliedEarly) {}
 
-  private record Node(RecordId id, Actor actor, List<Change> changes, Set<RecordId> predecessors) {}
+  private static final class Node {
+    final RecordId id;
+    final Actor actor;
+    final List<Change> changes = new ArrayList<>();
+    final Set<RecordId> predecessors = new HashSet<>();
+    long logicalTime = NO_LOGICAL_TIME;
+    long byteCount;
+
+    Node(RecordId id, Actor actor) {
+      this.id = id;
+      this.actor = actor;
+    }
+  }
+
+  private static final class StreamPrefix {
+    final NavigableMap<RecordId, Node> nodes = new TreeMap<>(STREAM_ORDER);
+    @Nullable RecordId firstDroppedId;
+    long byteCount;
+  }
 
   private final VersionVector applied;
-  private final Map<StreamKey, NavigableMap<RecordId, Node>> streams = new LinkedHashMap<>();
-  private boolean truncated;
+  private final Map<StreamKey, StreamPrefix> streams = new LinkedHashMap<>();
+  private long minDroppedLogicalTime = NO_LOGICAL_TIME;
 
   RecordSorter(VersionVector applied) {
     this.applied = applied;
   }
 
-  /** Adds {@code changes}, whose records must keep this order. */
-  void addChain(List<RecordChange> changes) {
-    RecordId previousId = null;
-    for (RecordChange change : changes) {
-      NavigableMap<RecordId, Node> stream = getStream(change.id());
-      Node node =
-          stream.computeIfAbsent(
-              change.id(), id -> new Node(id, change.actor(), new ArrayList<>(), new HashSet<>()));
-      node.changes().add(change.change());
-      if (previousId != null && !previousId.equals(change.id())) {
-        node.predecessors().add(previousId);
-      }
-      previousId = change.id();
-      if (stream.size() > MAX_RECORDS_PER_STREAM) {
-        stream.pollLastEntry();
-        truncated = true;
-      }
+  /** Returns false if the changes of {@code id} must wait for another pass. */
+  boolean hasCapacityFor(RecordId id) {
+    RecordId firstDroppedId = getStream(id).firstDroppedId;
+    return firstDroppedId == null || STREAM_ORDER.compare(id, firstDroppedId) < 0;
+  }
+
+  /** Adds a change that only its stream and {@link #requireOrder} order. */
+  void addChange(RecordId id, Actor actor, Change change) {
+    addChange(id, actor, change, NO_LOGICAL_TIME);
+  }
+
+  /** Adds a change that follows all those with a lower {@code logicalTime}. */
+  void addChange(RecordId id, Actor actor, Change change, long logicalTime) {
+    if (!hasCapacityFor(id)) {
+      minDroppedLogicalTime = Math.min(minDroppedLogicalTime, logicalTime);
+      return;
+    }
+    StreamPrefix stream = getStream(id);
+    Node node = stream.nodes.computeIfAbsent(id, _ -> new Node(id, actor));
+    int byteCount = change.getSerializedSize() + CHANGE_OVERHEAD_BYTES;
+    node.changes.add(change);
+    node.logicalTime = Math.min(node.logicalTime, logicalTime);
+    node.byteCount += byteCount;
+    stream.byteCount += byteCount;
+    while (stream.byteCount > MAX_BYTES_PER_STREAM && stream.nodes.size() > 1) {
+      Node dropped = stream.nodes.pollLastEntry().getValue();
+      stream.byteCount -= dropped.byteCount;
+      stream.firstDroppedId = dropped.id;
+      minDroppedLogicalTime = Math.min(minDroppedLogicalTime, dropped.logicalTime);
+    }
+  }
+
+  /** Sorts {@code later}, which has been added, after {@code earlier}. */
+  void requireOrder(RecordId earlier, RecordId later) {
+    Node node = getStream(later).nodes.get(later);
+    if (node != null && !earlier.equals(later)) {
+      node.predecessors.add(earlier);
     }
   }
 
   boolean isTruncated() {
-    return truncated;
+    return streams.values().stream().anyMatch(stream -> stream.firstDroppedId != null);
   }
 
-  /** Removes and returns the records. Clocks order only those that no stream or chain does. */
+  /** Removes and returns the records. Clocks order only those that nothing else does. */
   List<ProjectRecord> drainRecords() {
+    TreeMultiset<Long> unsortedTimes = TreeMultiset.create(List.of(minDroppedLogicalTime));
+    streams
+        .values()
+        .forEach(
+            stream -> stream.nodes.values().forEach(node -> unsortedTimes.add(node.logicalTime)));
     Map<RecordId, ProjectRecord> sorted = new LinkedHashMap<>();
     for (List<Node> heads = listHeads(); !heads.isEmpty(); heads = listHeads()) {
+      long nextTime = unsortedTimes.elementSet().first();
       Optional<Node> ready =
           heads.stream()
-              .filter(head -> sorted.keySet().containsAll(head.predecessors()))
+              .filter(head -> head.logicalTime == nextTime || head.logicalTime == NO_LOGICAL_TIME)
+              .filter(head -> sorted.keySet().containsAll(head.predecessors))
               .findFirst();
-      if (ready.isEmpty() && truncated && !sorted.isEmpty()) {
+      if (ready.isEmpty() && isTruncated() && !sorted.isEmpty()) {
         break;
       }
       // Reused sequence numbers can form a cycle.
       Node next = ready.orElse(heads.getFirst());
-      getStream(next.id()).pollFirstEntry();
-      sorted.put(next.id(), toRecord(next));
+      getStream(next.id).nodes.pollFirstEntry();
+      unsortedTimes.remove(next.logicalTime);
+      sorted.put(next.id, toRecord(next));
     }
     return List.copyOf(sorted.values());
   }
 
-  private NavigableMap<RecordId, Node> getStream(RecordId id) {
+  private StreamPrefix getStream(RecordId id) {
     return streams.computeIfAbsent(
-        new StreamKey(id.origin(), !id.isCoveredBy(applied)), _ -> new TreeMap<>(STREAM_ORDER));
+        new StreamKey(id.origin(), !id.isCoveredBy(applied)), _ -> new StreamPrefix());
   }
 
   private List<Node> listHeads() {
     return streams.values().stream()
-        .filter(stream -> !stream.isEmpty())
-        .map(stream -> stream.firstEntry().getValue())
-        .sorted(Comparator.comparingLong(node -> node.id().timeMillis()))
+        .filter(stream -> !stream.nodes.isEmpty())
+        .map(stream -> stream.nodes.firstEntry().getValue())
+        .sorted(Comparator.comparingLong(node -> node.id.timeMillis()))
         .toList();
   }
 
   private static ProjectRecord toRecord(Node node) {
     return ProjectRecord.newBuilder()
-        .setOrigin(node.id().origin())
-        .setSequence(node.id().sequence())
-        .setTimeMillis(node.id().timeMillis())
-        .setActor(node.actor())
-        .addAllChanges(node.changes())
+        .setOrigin(node.id.origin())
+        .setSequence(node.id.sequence())
+        .setTimeMillis(node.id.timeMillis())
+        .setActor(node.actor)
+        .addAllChanges(node.changes)
         .build();
   }
 }

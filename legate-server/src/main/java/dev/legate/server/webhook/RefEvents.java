@@ -31,16 +31,17 @@ import org.eclipse.jgit.treewalk.filter.TreeFilter;
 final class RefEvents implements WebhookEvent.Source {
   private static final int MAX_COMMIT_COUNT = 20;
   private static final int MAX_PATHS_PER_COMMIT = 300;
+  private static final int MAX_PATH_BYTES_PER_COMMIT = 128 << 10;
+  private static final int MAX_TEXT_LENGTH = 8000;
 
   @Override
   public List<WebhookEvent> createEvents(
-      GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record)
-      throws IOException {
+      GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record) {
     List<WebhookEvent> events = new ArrayList<>();
     for (Change change : record.getChangesList()) {
       if (change.getSite().hasJoinedWithIndex() && change.getSite().getJoinedWithIndex() == 0) {
         events.add(
-            new WebhookEvent("repository", "created", Json.object().put("action", "created")));
+            new WebhookEvent("repository", "created", payload -> payload.put("action", "created")));
       }
       RefChange ref = change.getRef();
       if (RefNames.isBranch(ref.getName()) || ref.getName().startsWith(RefNames.TAG_PREFIX)) {
@@ -52,7 +53,8 @@ final class RefEvents implements WebhookEvent.Source {
             new WebhookEvent(
                 "push",
                 key,
-                () -> renderPush(json.getHtmlUrl(project), project, handle, record, ref)));
+                payload ->
+                    putPush(payload, json.getHtmlUrl(project), project, handle, record, ref)));
       }
     }
     return events;
@@ -63,30 +65,35 @@ final class RefEvents implements WebhookEvent.Source {
     return new WebhookEvent(
         ref.getOldId().isEmpty() ? "create" : "delete",
         key,
-        Json.object()
-            .put("ref", Repository.shortenRefName(ref.getName()))
-            .put("ref_type", RefNames.isBranch(ref.getName()) ? "branch" : "tag")
-            .put("master_branch", project.getDefaultBranch())
-            .put("description", project.getDescription())
-            .put("pusher_type", "user"));
+        payload ->
+            payload
+                .put("ref", Repository.shortenRefName(ref.getName()))
+                .put("ref_type", RefNames.isBranch(ref.getName()) ? "branch" : "tag")
+                .put("master_branch", project.getDefaultBranch())
+                .put("description", project.getDescription())
+                .put("pusher_type", "user"));
   }
 
-  private static ObjectNode renderPush(
-      String htmlUrl, Project project, ProjectHandle handle, ProjectRecord record, RefChange ref)
+  private static void putPush(
+      ObjectNode payload,
+      String htmlUrl,
+      Project project,
+      ProjectHandle handle,
+      ProjectRecord record,
+      RefChange ref)
       throws IOException {
     String before = ref.getOldId().isEmpty() ? ObjectId.zeroId().name() : ref.getOldId();
     String after = ref.getNewId().isEmpty() ? ObjectId.zeroId().name() : ref.getNewId();
-    ObjectNode payload =
-        Json.object()
-            .put("ref", ref.getName())
-            .put("before", before)
-            .put("after", after)
-            .put("created", ref.getOldId().isEmpty())
-            .put("deleted", ref.getNewId().isEmpty())
-            .put("forced", false)
-            .put("compare", "%s/compare/%s...%s".formatted(htmlUrl, before, after))
-            .putNull("base_ref")
-            .putNull("head_commit");
+    payload
+        .put("ref", ref.getName())
+        .put("before", before)
+        .put("after", after)
+        .put("created", ref.getOldId().isEmpty())
+        .put("deleted", ref.getNewId().isEmpty())
+        .put("forced", false)
+        .put("compare", "%s/compare/%s...%s".formatted(htmlUrl, before, after))
+        .putNull("base_ref")
+        .putNull("head_commit");
     payload.putObject("pusher").put("name", record.getActor().getLogin()).putNull("email");
     payload.putArray("commits");
     if (!ref.getNewId().isEmpty()) {
@@ -98,6 +105,7 @@ final class RefEvents implements WebhookEvent.Source {
               : ref.getOldId();
       try (ObjectReader reader = handle.objects().newReader();
           RevWalk walk = new RevWalk(reader)) {
+        walk.setRetainBody(false);
         putCommits(payload, htmlUrl, walk, ref, baseId);
       } catch (MissingObjectException e) {
         // The ref has since been overwritten, and its commits were pruned or left out of a
@@ -105,7 +113,6 @@ final class RefEvents implements WebhookEvent.Source {
         payload.put("forced", !ref.getOldId().isEmpty()).put("truncated", true);
       }
     }
-    return payload;
   }
 
   private static void putCommits(
@@ -141,20 +148,29 @@ final class RefEvents implements WebhookEvent.Source {
       throws IOException {
     walk.parseBody(commit);
     CommitInfo info = CommitInfo.from(commit);
+    commit.disposeBody();
     ObjectNode json =
         Json.object()
             .put("id", commit.name())
             .put("tree_id", info.treeId().name())
             .put("distinct", true)
-            .put("message", Ascii.truncate(info.message().stripTrailing(), 8000, "..."))
+            .put("message", Ascii.truncate(info.message().stripTrailing(), MAX_TEXT_LENGTH, "..."))
             .put("timestamp", info.committer().time().toString())
             .put("url", htmlUrl + "/commit/" + commit.name());
-    json.putObject("author").put("name", info.author().name()).put("email", info.author().email());
-    json.putObject("committer")
-        .put("name", info.committer().name())
-        .put("email", info.committer().email());
+    putSignature(json, "author", info.author());
+    putSignature(json, "committer", info.committer());
     putPaths(json, walk, commit);
     return json;
+  }
+
+  private static void putSignature(ObjectNode commit, String role, CommitInfo.Signature signature) {
+    if (Math.max(signature.name().length(), signature.email().length()) > MAX_TEXT_LENGTH) {
+      commit.put("truncated", true);
+    }
+    commit
+        .putObject(role)
+        .put("name", Ascii.truncate(signature.name(), MAX_TEXT_LENGTH, "..."))
+        .put("email", Ascii.truncate(signature.email(), MAX_TEXT_LENGTH, "..."));
   }
 
   private static void putPaths(ObjectNode json, RevWalk walk, RevCommit commit) throws IOException {
@@ -170,8 +186,10 @@ final class RefEvents implements WebhookEvent.Source {
       trees.addTree(commit.getTree());
       trees.setRecursive(true);
       trees.setFilter(TreeFilter.ANY_DIFF);
+      int pathBytes = 0;
       for (int count = 0; trees.next(); count++) {
-        if (count == MAX_PATHS_PER_COMMIT) {
+        pathBytes += trees.getPathLength();
+        if (count == MAX_PATHS_PER_COMMIT || pathBytes > MAX_PATH_BYTES_PER_COMMIT) {
           json.put("truncated", true);
           break;
         }

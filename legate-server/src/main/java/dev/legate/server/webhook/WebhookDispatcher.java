@@ -9,6 +9,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
@@ -17,12 +18,13 @@ import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
-import java.io.IOException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,7 @@ final class WebhookDispatcher implements AutoCloseable {
   private static final int MAX_CONCURRENT_ENQUEUES = 16;
   private static final int MAX_CONCURRENT_SENDS = 256;
 
-  /** Finds what a signal missed because this node's copy of the hooks was stale. */
+  /** Retries overtaken deliveries, and finds what a signal missed because of stale hooks. */
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
 
   private static final Optional<Duration> CONTINUE = Optional.of(Duration.ZERO);
@@ -51,12 +53,11 @@ final class WebhookDispatcher implements AutoCloseable {
   private final HookStore hooks;
   private final EventEnqueuer enqueuer;
   private final WebhookSender sender;
+  private final Clock clock;
   private final Map<Integer, Long> tenureCounts = new ConcurrentHashMap<>();
-  private final KeyedWorkers<Tenure> sweepWorkers = new KeyedWorkers<>(1, this::sweepShard);
-  private final KeyedWorkers<Long> enqueueWorkers =
-      new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, this::enqueueEvents);
-  private final KeyedWorkers<QueueId> sendWorkers =
-      new KeyedWorkers<>(MAX_CONCURRENT_SENDS, this::sendNext);
+  private final KeyedWorkers<Tenure> sweepWorkers;
+  private final KeyedWorkers<Long> enqueueWorkers;
+  private final KeyedWorkers<QueueId> sendWorkers;
 
   /**
    * One period of leadership. Each starts with a sweep, even if the previous worker still sleeps.
@@ -70,12 +71,18 @@ final class WebhookDispatcher implements AutoCloseable {
       Catalog catalog,
       HookStore hooks,
       EventEnqueuer enqueuer,
-      WebhookSender sender) {
+      WebhookSender sender,
+      FailureIsolator isolator,
+      Clock clock) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.hooks = hooks;
     this.enqueuer = enqueuer;
     this.sender = sender;
+    this.clock = clock;
+    sweepWorkers = new KeyedWorkers<>(1, isolator, this::sweepShard);
+    enqueueWorkers = new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, isolator, this::enqueueEvents);
+    sendWorkers = new KeyedWorkers<>(MAX_CONCURRENT_SENDS, isolator, this::sendNext);
     cluster.addRecordListener((shardId, projectId, _) -> {
       if (projectId != CATALOG_ID && cluster.isLeader(shardId)) {
         enqueueWorkers.signal(projectId);
@@ -175,7 +182,7 @@ final class WebhookDispatcher implements AutoCloseable {
                 queue.hasPending() || !RecordReader.isAtEnd(view.log(), queue.getCursor()));
   }
 
-  private Optional<Duration> enqueueEvents(long projectId) throws IOException {
+  private Optional<Duration> enqueueEvents(long projectId) {
     Optional<Project> project = findLedProject(projectId);
     boolean advanced = false;
     for (Webhook hook : project.map(hooks::listObservers).orElse(List.of())) {
@@ -185,7 +192,7 @@ final class WebhookDispatcher implements AutoCloseable {
     return advanced ? CONTINUE : Optional.empty();
   }
 
-  private Optional<Duration> sendNext(QueueId id) throws InterruptedException {
+  private Optional<Duration> sendNext(QueueId id) {
     Optional<Webhook> hook =
         findLedProject(id.projectId()).stream()
             .flatMap(project -> hooks.listObservers(project).stream())
@@ -194,25 +201,43 @@ final class WebhookDispatcher implements AutoCloseable {
     if (hook.isEmpty()) {
       return Optional.empty();
     }
-    DeliveryQueue queue;
+    long nowMillis = clock.millis();
+    Optional<Delivery> result = attemptDelivery(id, hook.get(), DeliveryQueue::findFirst);
+    if (result.isEmpty()) {
+      return attemptDelivery(id, hook.get(), queue -> queue.findDueOvertaken(nowMillis))
+          .flatMap(_ -> CONTINUE);
+    }
+    Delivery first = result.get();
+    boolean advanced =
+        !first.getPending()
+            || !attemptDelivery(id, hook.get(), queue -> queue.findProbe(first))
+                .orElse(first)
+                .getPending();
+    return advanced ? CONTINUE : Optional.of(RetryPolicy.getDelay(first));
+  }
+
+  /** Attempts the entry that {@code selector} finds, if any, and stores and returns the result. */
+  private Optional<Delivery> attemptDelivery(
+      QueueId id, Webhook hook, Function<DeliveryQueue, Optional<DeliveryQueue.Entry>> selector) {
     Optional<DeliveryQueue.Entry> entry;
-    boolean wasFull;
     try (ProjectHandle handle = cluster.read(id.projectId())) {
-      queue = new DeliveryQueue(handle.view(), hook.get());
-      entry = queue.findFirstPending();
-      wasFull = queue.isFull();
+      entry = selector.apply(new DeliveryQueue(handle.view(), hook));
     }
     if (entry.isEmpty()) {
       return Optional.empty();
     }
     // A recovering site would refuse the fetch with which the receiver responds to the event.
     catalog.requireSiteReadable();
-    Delivery result = sender.attemptDelivery(hook.get(), entry.get());
-    requireAccepted(cluster.submit(queue.recordAttempt(entry.get().delivery(), result)));
-    if (wasFull) {
-      enqueueWorkers.signal(id.projectId());
+    Delivery result = sender.attemptDelivery(hook, entry.get());
+    try (ProjectHandle handle = cluster.readStale(id.projectId())) {
+      DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
+      requireAccepted(cluster.submit(queue.recordAttempt(entry.get().delivery(), result)));
+      if (!result.getPending() && !RecordReader.isAtEnd(handle.view().log(), queue.getCursor())) {
+        // The queue may have been full.
+        enqueueWorkers.signal(id.projectId());
+      }
     }
-    return result.getPending() ? Optional.of(WebhookSender.getRetryDelay(result)) : CONTINUE;
+    return Optional.of(result);
   }
 
   private Optional<Project> findLedProject(long projectId) {

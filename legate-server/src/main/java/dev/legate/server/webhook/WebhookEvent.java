@@ -15,24 +15,23 @@ import java.util.List;
  * @param payload lacks the {@code repository} and {@code sender} that all events have
  */
 public record WebhookEvent(String name, String key, Payload payload) {
-  public WebhookEvent(String name, String key, ObjectNode payload) {
-    this(name, key, () -> payload);
-  }
-
   WebhookEvent markRebuilt() {
-    return new WebhookEvent(name, key, () -> payload.render().put("rebuilt", true));
+    return new WebhookEvent(name, key, fields -> payload.putFields(fields.put("rebuilt", true)));
   }
 
   /** Defers the rendering, because one record can have more events than fit in memory. */
   public interface Payload {
-    ObjectNode render() throws IOException;
+    /** Starts with the fields that need no Git object, which are sent even if the rest fails. */
+    void putFields(ObjectNode payload) throws IOException;
   }
 
   /** Translates one kind of change into events. */
   public interface Source {
-    /** Returns the events of {@code record}, which {@code handle} has applied. */
+    /**
+     * Returns the events of {@code record}, which {@code handle} has applied. Their number and
+     * order depend only on the record, so an index into the list identifies a delivery.
+     */
     List<WebhookEvent> createEvents(
-        GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record)
-        throws IOException;
+        GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record);
   }
 }

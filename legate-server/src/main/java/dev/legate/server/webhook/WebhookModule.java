@@ -1,6 +1,7 @@
 package dev.legate.server.webhook;
 
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.CatalogConfig;
@@ -24,11 +25,13 @@ public final class WebhookModule implements AutoCloseable {
       MeterRegistry meters,
       Clock clock) {
     AllowList allowList = new AllowList(config.webhookAllowList());
+    FailureIsolator isolator = new FailureIsolator("webhooks", meters);
     HookStore hooks = new HookStore(catalog);
     EventEnqueuer enqueuer =
-        new EventEnqueuer(cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), clock);
+        new EventEnqueuer(
+            cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), isolator, clock);
     sender = new WebhookSender(allowList, meters, clock);
-    dispatcher = new WebhookDispatcher(cluster, catalog, hooks, enqueuer, sender);
+    dispatcher = new WebhookDispatcher(cluster, catalog, hooks, enqueuer, sender, isolator, clock);
     service =
         new WebhookService(
             cluster,

@@ -110,7 +110,7 @@ final class WebhookRoutes {
     request.respondNoContent();
   }
 
-  private void sendPing(RequestContext request) throws IOException {
+  private void sendPing(RequestContext request) {
     webhooks.sendPing(request.access(), getHookId(request), request.requestId());
     request.respondNoContent();
   }

@@ -3,9 +3,8 @@ package dev.legate.server.webhook;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Comparators;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
@@ -23,22 +22,12 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes one attempt at a delivery, and decides whether another one follows. */
+/** Makes one attempt at a delivery. */
 final class WebhookSender implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WebhookSender.class);
 
   private static final String ATTEMPTS_METER = "legate.webhook.attempts";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
-  private static final Duration MAX_DELIVERY_AGE = Duration.ofDays(3);
-
-  /** No response, or one that says that the receiver is down or busy. */
-  private static final ImmutableSet<Integer> OUTAGE_STATUSES =
-      ImmutableSet.of(0, 408, 429, 502, 503, 504);
-
-  /** The payload itself may cause another server error, and must not block the queue for days. */
-  private static final int MAX_SERVER_ERROR_ATTEMPTS = 6;
 
   private final AllowList allowList;
   private final Counter delivered;
@@ -61,14 +50,8 @@ final class WebhookSender implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Returns how long to wait after the failed attempt that {@code delivery} records. */
-  static Duration getRetryDelay(Delivery delivery) {
-    int doublings = Math.min(delivery.getAttemptCount() - 1, Short.SIZE);
-    return Comparators.min(FIRST_RETRY_DELAY.multipliedBy(1L << doublings), MAX_RETRY_DELAY);
-  }
-
   /** Returns the entry's delivery with the result of the attempt. */
-  Delivery attemptDelivery(Webhook hook, DeliveryQueue.Entry entry) throws InterruptedException {
+  Delivery attemptDelivery(Webhook hook, DeliveryQueue.Entry entry) {
     long startMillis = clock.millis();
     Delivery.Builder result =
         entry.delivery().toBuilder()
@@ -84,8 +67,11 @@ final class WebhookSender implements AutoCloseable {
       result.setStatusCode(response.statusCode());
     } catch (IOException | RefusedException e) {
       result.setError(requireNonNullElse(e.getMessage(), e.getClass().getSimpleName()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new OutcomeUnknownException("the node is stopping", e);
     }
-    result.setDurationMillis(clock.millis() - startMillis).setPending(shouldRetry(result));
+    RetryPolicy.classifyAttempt(result.setDurationMillis(clock.millis() - startMillis));
     Counter outcome =
         result.getStatusCode() / 100 == 2 ? delivered : result.getPending() ? retried : failed;
     outcome.increment();
@@ -103,14 +89,6 @@ final class WebhookSender implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
-  }
-
-  private boolean shouldRetry(Delivery.Builder delivery) {
-    if (OUTAGE_STATUSES.contains(delivery.getStatusCode())) {
-      return clock.millis() - delivery.getCreatedAtMillis() < MAX_DELIVERY_AGE.toMillis();
-    }
-    return delivery.getStatusCode() >= 500
-        && delivery.getAttemptCount() < MAX_SERVER_ERROR_ATTEMPTS;
   }
 
   private HttpRequest buildRequest(Webhook hook, DeliveryQueue.Entry entry) {

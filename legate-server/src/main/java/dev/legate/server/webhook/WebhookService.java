@@ -20,10 +20,8 @@ import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.catalog.OrganizationService;
-import dev.legate.server.http.Json;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
-import java.io.IOException;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
@@ -216,12 +214,12 @@ public final class WebhookService {
     return readQueue(access, hookId, DeliveryQueue::listDeliveries);
   }
 
-  public void sendPing(ProjectAccess access, int hookId, String requestId) throws IOException {
+  public void sendPing(ProjectAccess access, int hookId, String requestId) {
     WebhookEvent ping =
         new WebhookEvent(
             "ping",
             UUID.randomUUID().toString(),
-            Json.object().put("hook_id", hookId).put("zen", "Leases do not expire."));
+            payload -> payload.put("hook_id", hookId).put("zen", "Leases do not expire."));
     appendEntry(
         access,
         hookId,

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.server.webhook.RecordSorter.RecordChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -39,12 +42,12 @@ class RecordSorterTest {
     do {
       sorter = new RecordSorter(applied.build());
       for (List<RecordId> chain : chains) {
-        sorter.addChain(
-            chain.stream()
-                .filter(id -> !sorted.contains(id))
-                .map(id ->
-                    new RecordChange(id, Actor.getDefaultInstance(), Change.getDefaultInstance()))
-                .toList());
+        List<RecordId> missing = chain.stream().filter(id -> !sorted.contains(id)).toList();
+        for (int index = missing.size() - 1; index >= 0; index--) {
+          sorter.addChange(
+              missing.get(index), Actor.getDefaultInstance(), Change.getDefaultInstance());
+          sorter.requireOrder(missing.get(Math.max(0, index - 1)), missing.get(index));
+        }
       }
       sorter.drainRecords().forEach(record -> sorted.add(RecordId.of(record)));
     } while (sorter.isTruncated());
@@ -52,5 +55,36 @@ class RecordSorterTest {
     for (List<RecordId> chain : chains) {
       assertThat(sorted.stream().filter(Set.copyOf(chain)::contains).toList()).isEqualTo(chain);
     }
+  }
+
+  @Test
+  void sortsLargeRecordsWholeByLogicalTimeInPassesOfBoundedSize() {
+    Random random = new Random(2);
+    List<RecordId> ids =
+        LongStream.range(1, 2000)
+            .mapToObj(
+                sequence -> new RecordId("site" + random.nextInt(2), sequence, random.nextLong()))
+            .toList();
+    Change change =
+        Change.newBuilder().setRef(RefChange.newBuilder().setName("a".repeat(60_000))).build();
+
+    List<RecordId> sorted = new ArrayList<>();
+    while (sorted.size() < ids.size()) {
+      RecordSorter sorter = new RecordSorter(VersionVector.getDefaultInstance());
+      List<RecordId> additions = new ArrayList<>(ids.subList(sorted.size(), ids.size()));
+      additions.addAll(List.copyOf(additions));
+      Collections.shuffle(additions, random);
+      additions.forEach(
+          id -> sorter.addChange(id, Actor.getDefaultInstance(), change, id.sequence()));
+      List<ProjectRecord> records = sorter.drainRecords();
+
+      assertThat(records)
+          .map(ProjectRecord::getChangesCount)
+          .hasSizeBetween(1, 110)
+          .containsOnly(2);
+      records.forEach(record -> sorted.add(RecordId.of(record)));
+    }
+
+    assertThat(sorted).isEqualTo(ids);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.kohsuke.github.GHEventPayload;
 import org.kohsuke.github.GitHub;
 
@@ -24,7 +25,7 @@ import org.kohsuke.github.GitHub;
 public final class WebhookReceiver implements AutoCloseable {
   private final HttpServer server;
   private final List<Received> received = new CopyOnWriteArrayList<>();
-  private volatile int responseStatus = 200;
+  private volatile ToIntFunction<String> responder = _ -> 200;
   private volatile Consumer<Received> listener = _ -> {};
 
   record Received(Headers headers, String body, int responseStatus) {
@@ -63,7 +64,12 @@ public final class WebhookReceiver implements AutoCloseable {
   }
 
   void setResponseStatus(int status) {
-    responseStatus = status;
+    setResponder(_ -> status);
+  }
+
+  /** Sets the function from a request's body to the status of its response. */
+  void setResponder(ToIntFunction<String> responder) {
+    this.responder = responder;
   }
 
   /** Waits for {@code count} distinct deliveries that got {@code status}, and returns all such. */
@@ -96,12 +102,9 @@ public final class WebhookReceiver implements AutoCloseable {
 
   private void receive(HttpExchange exchange) throws IOException {
     try (exchange) {
-      int status = responseStatus;
-      Received delivery =
-          new Received(
-              exchange.getRequestHeaders(),
-              new String(exchange.getRequestBody().readAllBytes(), UTF_8),
-              status);
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      int status = responder.applyAsInt(body);
+      Received delivery = new Received(exchange.getRequestHeaders(), body, status);
       listener.accept(delivery);
       received.add(delivery);
       exchange.sendResponseHeaders(status, -1);

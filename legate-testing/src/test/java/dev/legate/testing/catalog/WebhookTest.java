@@ -11,6 +11,7 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver.Received;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -168,6 +170,88 @@ class WebhookTest {
         .containsExactly(rejected.getGuid());
     assertThat(replica.get(hookPath + "/deliveries/1").path("status_code").asInt()).isEqualTo(400);
     assertThat(replica.get(hookPath).toString()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void deliversEventThatTheReceiverKeptRejectingAfterThoseBehindIt() {
+    createHook(replica, receiver, "push");
+    receiver.setResponder(body -> body.contains("bangalore/rejected") ? 500 : 200);
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/rejected");
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/accepted");
+    receiver.awaitDeliveries(200, 1);
+
+    receiver.setResponseStatus(200);
+
+    // Each record makes the leader look for due retries, which an idle project leaves to the sweep.
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofSeconds(2))
+        .until(() -> {
+          git.run("commit", "--allow-empty", "--message", "Empty");
+          git.run("push", "origin", "HEAD:refs/heads/bangalore/accepted");
+          return !receiver.listPushedIds("refs/heads/bangalore/rejected").isEmpty();
+        });
+  }
+
+  @Test
+  void reportsAndShowsCommitWithDateOutOfRange() {
+    createHook(replica, receiver, "*");
+    String date = "@1790000000000000000 +0000";
+    StockGit skewed =
+        git.withEnvironment("GIT_AUTHOR_DATE", date).withEnvironment("GIT_COMMITTER_DATE", date);
+    String commitId = skewed.commitFile("a.txt", "a", "Add a");
+    skewed.run("tag", "--message", "Release", "v1");
+
+    git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/odd");
+    git.run("push", "origin", "v1");
+    replica.post(project.apiPath("/statuses/" + commitId), Map.of("state", "success"));
+
+    assertThat(receiver.awaitDeliveries(200, 6))
+        .noneMatch(delivery -> delivery.body().contains("\"truncated\""))
+        .map(Received::getEvent)
+        .containsExactly("create", "push", "pull_request", "create", "push", "status");
+    for (String path :
+        List.of("/commits?sha=v1&per_page=1", "/git/tags/" + git.resolveRevision("v1"))) {
+      assertThat(replica.get(project.apiPath(path)).findValuesAsText("date"))
+          .containsOnly("1970-01-01T00:00:00Z");
+    }
+    WebSession browser = WebSession.signIn(cluster.replica().url(), owner.token());
+    assertThat(
+            List.of(
+                "commits/v1",
+                "commit/v1",
+                "tree/v1",
+                "blame/v1/a.txt",
+                "compare/main...v1",
+                "branches",
+                "tags"))
+        .allSatisfy(path ->
+            assertThat(browser.get("/" + project.fullName() + "/" + path).statusCode())
+                .isEqualTo(200));
+  }
+
+  @Test
+  void reportsDismissalOfVote() {
+    createHook(replica, receiver, "pull_request_review");
+    git.commitFile("a.txt", "a", "Add a");
+    git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/fix");
+    String votes =
+        project.apiPath(
+            "/pulls/" + replica.get(project.apiPath("/pulls")).at("/0/number") + "/reviews");
+    long voteId =
+        cluster
+            .replica()
+            .api(cluster.admin())
+            .post(votes, Map.of("event", "APPROVE"))
+            .path("id")
+            .asLong();
+
+    replica.put(votes + "/" + voteId + "/dismissals", Map.of("message", "Outdated"));
+
+    var event =
+        receiver.awaitDeliveries(200, 2).getLast().parseAs(GHEventPayload.PullRequestReview.class);
+    assertThat(event.getAction()).isEqualTo("dismissed");
+    assertThat(event.getReview().getId()).isEqualTo(voteId);
   }
 
   @Test
