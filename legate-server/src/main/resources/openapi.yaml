@@ -662,6 +662,27 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Thread"}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/threads/{id}/comments:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+      - $ref: "#/components/parameters/id"
+    get:
+      operationId: listThreadComments
+      summary: List the comments of a thread
+      tags: [Reviews]
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Comment"}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/reviews/{number}/threads/{id}/resolution:
     parameters:
       - $ref: "#/components/parameters/owner"
@@ -1496,7 +1517,11 @@ components:
         resolved: {type: boolean}
         original_revision: {type: integer}
         outdated: {type: boolean}
-        comments: {type: array, items: {$ref: "#/components/schemas/Comment"}}
+        comment_count: {type: integer}
+        comments:
+          description: The first comments, up to about a million characters
+          type: array
+          items: {$ref: "#/components/schemas/Comment"}
     Comment:
       type: object
       allOf: [{$ref: "#/components/schemas/Stamp"}]

@@ -2,10 +2,10 @@
 @import dev.legate.server.auth.TokenScope
 @import dev.legate.server.web.account.CredentialPages
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Slice
 @import java.time.Instant
-@import java.util.List
 @param Page page
-@param List<AccessToken> tokens
+@param Slice<AccessToken> tokens
 @param String newSecret
 @template.account.layout(page = page, title = "Access tokens", content = @`
   <p class="muted">A token is your password for Git over HTTP, and your credential for the REST API and the <code>legate</code> command.</p>
@@ -16,7 +16,7 @@
     </div>
   @endif
   <ul class="card item-list">
-    @for(AccessToken token : tokens)
+    @for(AccessToken token : tokens.items())
       <li>
         <div class="grow">
           <strong>${token.getNote().isEmpty() ? "Unnamed token" : token.getNote()}</strong>
@@ -32,7 +32,7 @@
             @endif
           </div>
         </div>
-        @template.ui.form(page = page, action = "/settings/tokens/" + token.getId() + "/delete", disabled = !page.isPrimaryReachable(), content = @`
+        @template.ui.form(page = page, action = "/settings/tokens/" + token.getId() + "/delete", requiredSite = page.primary(), content = @`
           <button class="button small danger" data-confirm="Revoke this token? Sessions, tokens and SSH keys that were created with it end too.">Revoke</button>
         `)
       </li>
@@ -40,26 +40,24 @@
       <li class="muted">You have no tokens.</li>
     @endfor
   </ul>
-  <form method="post" action="/settings/tokens" data-native>
-    <input type="hidden" name="_csrf" value="${page.csrfToken()}">
-    <fieldset class="card card-body stack" disabled="${!page.isPrimaryReachable()}">
-      <h2>New token</h2>
-      <div class="row">
-        <label class="field grow">Name <input name="note" required></label>
-        <label class="field">Lifetime in days <input type="number" name="lifetime_days" value="90" min="1" max="3650" required></label>
-      </div>
-      <div>
-        @for(TokenScope scope : page.user().scopes())
-          @if(scope != TokenScope.SITE_ADMIN || page.user().isSiteAdmin())
-            <label class="choice">
-              <input type="checkbox" name="scope" value="${scope.toString()}" checked="${scope == TokenScope.REPO}">
-              <code>${scope.toString()}</code>
-              <span class="muted">${CredentialPages.describeScope(scope)}</span>
-            </label>
-          @endif
-        @endfor
-      </div>
-      <div><button class="button primary">Create token</button></div>
-    </fieldset>
-  </form>
+  @template.ui.pager(tokens)
+  @template.ui.form(page = page, action = "/settings/tokens", layout = "card card-body stack", requiredSite = page.primary(), content = @`
+    <h2>New token</h2>
+    <div class="row">
+      <label class="field grow">Name <input name="note" required></label>
+      <label class="field">Lifetime in days <input type="number" name="lifetime_days" value="90" min="1" max="3650" required></label>
+    </div>
+    <div>
+      @for(TokenScope scope : page.user().scopes())
+        @if(scope != TokenScope.SITE_ADMIN || page.user().isSiteAdmin())
+          <label class="choice">
+            <input type="checkbox" name="scope" value="${scope.toString()}" checked="${scope == TokenScope.REPO}">
+            <code>${scope.toString()}</code>
+            <span class="muted">${CredentialPages.describeScope(scope)}</span>
+          </label>
+        @endif
+      @endfor
+    </div>
+    <div><button class="button primary">Create token</button></div>
+  `)
 `)

@@ -11,7 +11,7 @@
   <label class="choice"><input type="checkbox" name="flagged" value="true" checked="${page.getParameter("flagged").equals("true")}">Only writes after a revocation</label>
   <button class="button">Filter</button>
 </form>
-<ul class="card item-list">
+<ul id="audit-entries" class="card item-list" data-live="${log.entries().stream().allMatch(entry -> entry.path("final").asBoolean()) ? null : "#"}">
   @for(JsonNode entry : log.entries())
     <li>
       <div class="grow">

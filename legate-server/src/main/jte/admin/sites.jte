@@ -23,25 +23,27 @@
     <h1>Sites</h1>
     <p class="muted">As seen from ${page.site()}, ${page.site().equals(page.primary()) ? "the primary" : "a replica of " + page.primary()}.</p>
   </div>
-  @if(status == null)
-    <p class="notice danger">The backlog is unknown: ${statusError}</p>
-  @else
-    @template.admin.status(page, status, links, catalog)
-  @endif
-  @template.admin.nodes(nodes, shards)
-  @if(!reserves.isEmpty())
-    <section class="card">
-      <div class="card-header"><h2>Shortest number reserves</h2><span class="muted small">Among this node's projects with recent reviews.</span></div>
-      <ul class="item-list">
-        @for(NumberReserve reserve : reserves)
-          <li>
-            <strong class="grow">${catalog.findProject(reserve.projectId()).map(CatalogNames::formatFullName).orElse("")}</strong>
-            <span class="muted small">@template.project.reserve(reserve)</span>
-          </li>
-        @endfor
-      </ul>
-    </section>
-  @endif
+  <div id="site-state" class="stack" data-live="/-/sites">
+    @if(status == null)
+      <p class="notice danger">The backlog is unknown: ${statusError}</p>
+    @else
+      @template.admin.status(page, status, links, catalog)
+    @endif
+    @template.admin.nodes(nodes, shards)
+    @if(!reserves.isEmpty())
+      <section class="card">
+        <div class="card-header"><h2>Shortest number reserves</h2><span class="muted small">Among this node's projects with recent reviews.</span></div>
+        <ul class="item-list">
+          @for(NumberReserve reserve : reserves)
+            <li>
+              <strong class="grow">${catalog.findProject(reserve.projectId()).map(CatalogNames::formatFullName).orElse("")}</strong>
+              <span class="muted small">@template.project.reserve(reserve)</span>
+            </li>
+          @endfor
+        </ul>
+      </section>
+    @endif
+  </div>
   <section id="projects" class="card">
     <div class="card-header">
       <h2 class="grow">Leases and review numbers</h2>
@@ -52,7 +54,7 @@
         <li>
           <a class="title-link grow" href="${Urls.toProject(project)}/settings/leases">${CatalogNames.formatFullName(project)}</a>
           <%-- Each row is a request of its own, so that it is routed to a node that holds the project. --%>
-          <div class="row" data-include="${Urls.toProject(project)}/settings/leases/summary"></div>
+          <div id="leases-${project.getId()}" class="row" data-deferred data-live="${Urls.toProject(project)}/settings/leases/summary"></div>
         </li>
       @else
         <li class="muted">No projects found.</li>

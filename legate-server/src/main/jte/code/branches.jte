@@ -15,8 +15,8 @@
   <div class="row">
     <h1 class="grow">${tags ? "Tags" : "Branches"}</h1>
     <nav class="segmented" aria-label="Kind of ref">
-      <a href="${page.projectUrl()}/branches" aria-current="${formatCurrent(!tags)}">Branches</a>
-      <a href="${page.projectUrl()}/tags" aria-current="${formatCurrent(tags)}">Tags</a>
+      <a href="${Urls.addParameter(page.projectUrl() + "/branches", "q", page.getParameter("q"))}" aria-current="${formatCurrent(!tags)}">Branches</a>
+      <a href="${Urls.addParameter(page.projectUrl() + "/tags", "q", page.getParameter("q"))}" aria-current="${formatCurrent(tags)}">Tags</a>
     </nav>
     <form><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Filter by name" placeholder="Filter by name"></form>
   </div>
@@ -45,9 +45,7 @@
         @if(!tags && !isDefault && ref.reviews().isEmpty())
           <a class="button small" href="${Urls.toComparison(project, project.getDefaultBranch(), ref.name())}">Compare</a>
         @endif
-        @if(!page.isReachable(ref.owner()))
-          <span class="badge warning" title="Its owner is unreachable.">read-only now</span>
-        @endif
+        <span class="badge warning" title="Its owner is unreachable." data-if-unreachable="${ref.owner()}" hidden="${page.isReachable(ref.owner())}">read-only now</span>
         <span class="site" title="The site that owns this ref">${ref.owner()}</span>
       </li>
     @else

@@ -6,11 +6,9 @@
 @import dev.legate.server.web.diff.DiffView
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
-@import java.util.List
 @param Page page
 @param String base
 @param String head
-@param List<String> branches
 @param Comparison comparison = null
 @param DiffView diff = null
 @param boolean reviewable = false
@@ -21,11 +19,7 @@
     <label class="field">Source <input name="head" value="${head}" list="branches" required placeholder="Branch, tag or commit"></label>
     <label class="field">Target <input name="base" value="${base}" list="branches" required></label>
     <button class="button">Compare</button>
-    <datalist id="branches">
-      @for(String branch : branches)
-        <option value="${branch}"></option>
-      @endfor
-    </datalist>
+    <datalist id="branches" data-options="${page.projectUrl()}/branch-options"></datalist>
   </form>
   @if(comparison == null)
     <p class="card empty">Choose the branch that has your changes.</p>

@@ -17,12 +17,8 @@
       @template.ui.icon("chevron")
     </summary>
     <div class="menu-panel left stack tight">
-      <input type="search" data-filter aria-label="Filter branches" placeholder="Filter branches">
-      <ul class="plain-list">
-        @for(String branch : location.branches())
-          <li><a class="menu-item" href="${Urls.toPath(location.project(), view, branch, location.path())}">${branch}</a></li>
-        @endfor
-      </ul>
+      <input type="search" aria-label="Filter branches" placeholder="Filter branches">
+      <ul class="plain-list" data-options="${Urls.addParameter(page.projectUrl() + "/branch-options?view=" + view, "path", location.path())}"></ul>
       <a class="button" href="${page.projectUrl()}/branches">All branches and tags</a>
     </div>
   </details>

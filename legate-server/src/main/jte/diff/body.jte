@@ -13,6 +13,7 @@
 @param FileView file
 !{FileChange change = file.diff().change();}
 !{CommitRange commits = file.source().commits();}
+<div class="annotation">@template.ui.pager(file.annotations().page(), "threads")</div>
 @if(ImageTypes.isImage(change.newPath()))
   <div class="image-preview">
     @if(change.type() != ChangeType.ADD)

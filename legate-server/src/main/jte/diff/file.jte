@@ -48,7 +48,7 @@
       <label class="row small muted"><input type="checkbox" autocomplete="off" data-viewed-url="${file.source().overlay().viewedUrl()}" checked="${file.isViewed()}">Viewed</label>
     @endif
   </div>
-  <div id="${file.id()}-threads" class="annotation" data-region>${file.findFileAnnotation()}</div>
+  <div id="${file.formatRegionId(false, 0)}" class="annotation" data-region>${file.findFileAnnotation()}</div>
   <div class="file-body" data-lazy="${file.lazy()}">
     @if(file.lazy())
       <p class="empty"><a href="${file.pageUrl()}">Load this file</a></p>

@@ -16,8 +16,8 @@
 !{Content oldThreads = file.findLineAnnotation(true, row.oldNumber());}
 !{Content newThreads = file.findLineAnnotation(false, row.newNumber());}
 @if(oldThreads != null || newThreads != null)
-  !{Content oldRegion = oldThreads == null ? null : @`<div id="${file.id()}-old-${row.oldNumber()}" class="annotation" data-region>${oldThreads}</div>`;}
-  !{Content newRegion = newThreads == null ? null : @`<div id="${file.id()}-new-${row.newNumber()}" class="annotation" data-region>${newThreads}</div>`;}
+  !{Content oldRegion = oldThreads == null ? null : @`<div id="${file.formatRegionId(true, row.oldNumber())}" class="annotation" data-region>${oldThreads}</div>`;}
+  !{Content newRegion = newThreads == null ? null : @`<div id="${file.formatRegionId(false, row.newNumber())}" class="annotation" data-region>${newThreads}</div>`;}
   <tr class="annotations">
     @if(file.split())
       <td colspan="2">${oldRegion}</td><td colspan="2">${newRegion}</td>

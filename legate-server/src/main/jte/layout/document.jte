@@ -25,6 +25,7 @@
     @template.layout.masthead(page)
     @if(page.isSignedIn())
       @template.layout.banner(page)
+      <p id="outdated-banner" class="banner warning" role="status" hidden>This page could not be updated, so what it shows may be out of date.</p>
     @endif
     ${header}
   </header>

@@ -6,7 +6,7 @@
 @template.layout.document(page = page, title = "New project", width = "narrow", content = @`
   <h1>New project</h1>
   @template.ui.unreachable(page, page.primary(), "Creating a project")
-  @template.ui.form(page = page, action = "/new", layout = "card card-body stack", disabled = !page.isPrimaryReachable(), content = @`
+  @template.ui.form(page = page, action = "/new", layout = "card card-body stack", requiredSite = page.primary(), content = @`
     <label class="field">Owner
       <select name="owner">
         <option>${page.user().login()}</option>

@@ -1,23 +1,24 @@
 @import dev.legate.core.proto.Project
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.project.SettingsPages
 @param Page page
 !{String url = page.projectUrl() + "/settings";}
-!{boolean disabled = !page.isPrimaryReachable();}
 !{boolean active = page.access().project().getLifecycle() == Project.Lifecycle.ACTIVE;}
 @template.project.layout(page = page, title = "General settings", content = @`
   @template.ui.unreachable(page, page.primary(), "Changing these settings")
-  @template.ui.form(page = page, action = url, layout = "card card-body stack", disabled = disabled, content = @`
+  @template.ui.form(page = page, action = url, layout = "card card-body stack", requiredSite = page.primary(), content = @`
+    @template.ui.originals(SettingsPages.toFormValues(page.access().project()))
     @template.project.fields(page.access().project())
     <div><button class="button primary">Save</button></div>
   `)
-  @template.ui.form(page = page, action = url + (active ? "/archive" : "/unarchive"), layout = "card card-body row", disabled = disabled, content = @`
+  @template.ui.form(page = page, action = url + (active ? "/archive" : "/unarchive"), layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">
       <h2>Archive</h2>
       <p class="muted">An archived project is read-only at every site.</p>
     </div>
     <button class="button" data-confirm="${active ? "Archive this project?" : null}">${active ? "Archive" : "Unarchive"} project</button>
   `)
-  @template.ui.form(page = page, action = url + "/delete", layout = "card card-body row", disabled = disabled, content = @`
+  @template.ui.form(page = page, action = url + "/delete", layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">
       <h2>Delete</h2>
       <label class="muted" for="confirmation">Type ${page.access().fullName()} to confirm.</label>

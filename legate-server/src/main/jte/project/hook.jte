@@ -8,7 +8,7 @@
 @param Slice<Delivery> deliveries
 @template.project.layout(page = page, title = "Webhook", content = @`
   @template.project.hookForm(page, hook)
-  <section id="deliveries" class="card">
+  <section id="deliveries" class="card" data-live="${deliveries.getPageUrl(deliveries.number())}">
     <div class="card-header"><h2>Recent deliveries</h2></div>
     <ul class="item-list">
       @for(Delivery delivery : deliveries.items())

@@ -1,4 +1,5 @@
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.project.WebhookPages
 @import dev.legate.server.webhook.WebhookService
 @import dev.legate.server.webhook.proto.Webhook
 @import java.util.stream.Stream
@@ -8,6 +9,7 @@
 !{String url = page.projectUrl() + "/settings/hooks" + (exists ? "/" + hook.getId() : "");}
 @template.ui.form(page = page, action = url, layout = "card card-body stack", content = @`
   <h2>${exists ? "Settings" : "New webhook"}</h2>
+  @template.ui.originals(WebhookPages.toFormValues(hook))
   <label class="field">Payload URL <input type="url" name="url" value="${hook.getUrl()}" required></label>
   <div class="tiles">
     <label class="field">Secret <input type="password" name="secret" autocomplete="new-password" placeholder="${hook.getSecret().isEmpty() ? "None" : "Unchanged"}"></label>

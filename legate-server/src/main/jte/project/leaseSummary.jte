@@ -5,14 +5,16 @@
 @import java.util.Map
 @param ProjectView view
 @param Map<String, Integer> leaseCounts
-@for(var outbox : view.log().state().getOutboxesMap().entrySet())
-  @if(outbox.getValue().getPendingRecords() > 0)
-    <span class="badge warning">${formatCount(outbox.getValue().getPendingRecords(), "pending record")} for ${outbox.getKey()}</span>
-  @endif
-@endfor
-@for(var count : leaseCounts.entrySet())
-  <span class="site" title="Leases of branches and prefixes">${count.getKey()} ${formatNumber(count.getValue())}</span>
-@endfor
-@for(NumberReserve reserve : NumberReserve.listAll(view))
-  <span class="muted small">@template.project.reserve(reserve)</span>
-@endfor
+<div id="leases-${view.projectId()}" class="row">
+  @for(var outbox : view.log().state().getOutboxesMap().entrySet())
+    @if(outbox.getValue().getPendingRecords() > 0)
+      <span class="badge warning">${formatCount(outbox.getValue().getPendingRecords(), "pending record")} for ${outbox.getKey()}</span>
+    @endif
+  @endfor
+  @for(var count : leaseCounts.entrySet())
+    <span class="site" title="Leases of branches and prefixes">${count.getKey()} ${formatNumber(count.getValue())}</span>
+  @endfor
+  @for(NumberReserve reserve : NumberReserve.listAll(view))
+    <span class="muted small">@template.project.reserve(reserve)</span>
+  @endfor
+</div>

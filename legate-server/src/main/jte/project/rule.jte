@@ -2,12 +2,13 @@
 @import dev.legate.core.ref.BranchPattern
 @import dev.legate.server.catalog.ProtectionService.Matches
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.project.SettingsPages
 @param Page page
 @param ProtectionRule rule
 @param Matches matches = null
 !{String url = page.projectUrl() + "/settings/protection";}
 !{boolean exists = !rule.getPattern().isEmpty();}
-@template.ui.form(page = page, action = url, layout = "card card-body stack", disabled = !page.isPrimaryReachable(), content = @`
+@template.ui.form(page = page, action = exists ? url + "/update" : url, layout = "card card-body stack", requiredSite = page.primary(), content = @`
   @if(exists)
     <h2>@template.ui.icon("lock") ${rule.getPattern()}</h2>
     @if(matches.names().isEmpty())
@@ -15,6 +16,7 @@
     @else
       <p class="muted">Matches ${String.join(", ", matches.names())}${matches.truncated() ? " and more" : ""}.</p>
     @endif
+    @template.ui.originals(SettingsPages.toFormValues(rule))
     <input type="hidden" name="pattern" value="${rule.getPattern()}">
   @else
     <label class="field">Branch or tag pattern

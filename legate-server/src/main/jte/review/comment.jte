@@ -12,7 +12,7 @@
 !{Comment comment = context.reviews().loadBody(header);}
 !{String url = context.url() + "/comments/" + comment.getId();}
 !{boolean own = context.isCurrentUser(comment.getAuthor());}
-!{boolean reachable = page.isReachable(comment.getOwnerSite());}
+!{String owner = comment.getOwnerSite();}
 <article id="comment-${comment.getId()}" class="comment" data-editable>
   <header class="row">
     @template.ui.avatar(comment.getAuthor().getLogin())
@@ -26,8 +26,9 @@
     @endif
     @template.review.stamp(page, context, comment.hasEdited() ? comment.getEdited() : comment.getCreated())
     @if(!comment.getBody().isEmpty() && (own || page.access().has(Permission.ADMIN)))
-      <div class="push-right" data-edit-part title="${reachable ? null : "Changing this comment needs " + comment.getOwnerSite() + ", which is unreachable now."}">
-        @template.ui.form(page = page, action = url + "/delete", layout = "row", disabled = !reachable, content = @`
+      <div class="row push-right" data-edit-part>
+        <span class="muted small" data-if-unreachable="${owner}" hidden="${page.isReachable(owner)}">Changes need ${owner}</span>
+        @template.ui.form(page = page, action = url + "/delete", layout = "row", requiredSite = owner, content = @`
           @if(own)
             <button type="button" class="link-button" data-toggle-edit>Edit</button>
           @endif
@@ -38,7 +39,7 @@
   </header>
   @template.review.commentBody(page, comment.getBody(), thread, own ? url : null)
   @if(thread != null && thread.hasSuggestion(comment.getBody()) && !thread.location().outdated() && Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE))
-    @template.ui.form(page = page, action = url + "/apply", layout = "row", reload = true, disabled = !page.isReachable(context.owner()), content = @`
+    @template.ui.form(page = page, action = url + "/apply", layout = "row", reload = true, requiredSite = context.owner(), content = @`
       <button class="button small">@template.ui.icon("commit") Apply suggestion</button>
       @template.ui.unreachable(page, context.owner(), "Applying it")
     `)

@@ -22,20 +22,21 @@
         <p class="notice warning">The same change was also uploaded as <a href="${Urls.toReview(page.access().project(), duplicate.getNumber())}">#${duplicate.getNumber()}</a>, which is ${Reviews.formatState(duplicate)}.</p>
       @endfor
       @template.review.description(page, context)
-      <div id="timeline" class="timeline stack">
-        @for(TimelineItem item : conversation.timeline())
+      @template.ui.pager(conversation.timeline(), "activity")
+      <div id="timeline" class="timeline stack" data-review-url="${context.url()}">
+        @for(TimelineItem item : conversation.timeline().items())
           @if(item instanceof EventView event)
             @template.review.event(page, context, event)
           @elseif(item instanceof TimelineItem.Message message)
-            <div id="region-${message.comment().getId()}" data-region>
+            <div id="${item.regionId()}" data-region>
               <div class="card">@template.review.comment(page, context, message.comment(), null)</div>
             </div>
           @elseif(item instanceof ThreadView thread)
-            <div id="region-${thread.elementId()}" data-region>@template.review.thread(page, context, thread, true)</div>
+            <div id="${item.regionId()}" data-region>@template.review.thread(page, context, thread, thread.listPreview(), true)</div>
           @endif
         @endfor
       </div>
-      @template.review.mergeBox(page, context, conversation)
+      @template.review.mergeBox(page, context, conversation.merge())
       @template.ui.form(page = page, action = context.url() + "/comments", layout = "card card-body", content = @`
         <input type="hidden" name="revision" value="${context.currentRevision()}">
         @template.ui.editor(page = page, label = "Add a comment", buttons = @`<button class="button primary">Comment</button>`)

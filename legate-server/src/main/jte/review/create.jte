@@ -5,8 +5,8 @@
 @param String source
 @param CommitInfo lastCommit
 @template.ui.form(page = page, action = page.projectUrl() + "/pulls", layout = "card card-body stack", content = @`
-  <input type="hidden" name="source" value="${source}">
-  <input type="hidden" name="target" value="${target}">
+  <input type="hidden" data-key name="source" value="${source}">
+  <input type="hidden" data-key name="target" value="${target}">
   <div class="row">
     <label class="field grow">Title <input name="title" value="${lastCommit.subject()}" required></label>
     <label class="field">Reviewers <input name="add_reviewers" placeholder="Logins, comma-separated" size="28"></label>

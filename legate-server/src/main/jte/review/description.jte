@@ -2,6 +2,7 @@
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.web.markdown.Markdown
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.review.ReviewActions
 @import dev.legate.server.web.review.ReviewContext
 @import java.util.List
 @param Page page
@@ -25,13 +26,14 @@
     <div class="card-body stack tight" data-edit-part hidden>
       @template.ui.unreachable(page, context.owner(), "Editing this review")
       @template.ui.form(page = page, action = context.url() + "/edit", layout = "stack", content = @`
+        @template.ui.originals(ReviewActions.toFormValues(review))
         <div class="row">
           <label class="field grow">Title <input name="title" value="${review.getTitle()}" required></label>
           <label class="field">Target branch <input name="target" value="${review.getTargetBranch()}" required readonly="${!Reviews.isOpen(review)}"></label>
         </div>
         @template.ui.editor(page = page, label = "Description", name = "description", value = review.getDescription(), buttons = @`
           <button type="button" class="button" data-toggle-edit>Cancel</button>
-          <button class="button primary" disabled="${!page.isReachable(context.owner())}">Save</button>
+          <button class="button primary" data-required-site="${context.owner()}" disabled="${!page.isReachable(context.owner())}">Save</button>
         `)
       `)
     </div>

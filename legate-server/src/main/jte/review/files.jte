@@ -10,6 +10,7 @@
   @if(selection.to() < context.currentRevision())
     <p class="notice warning">This is not the latest revision. <a href="${context.getFilesUrl(selection.to(), context.currentRevision())}">See what changed since</a>.</p>
   @endif
+  <div id="unsent-comments" class="transparent"></div>
   @template.diff.view(page = page, diff = diff, actions = @`@template.review.publish(page, context, selection.to())`, selector = @`
     <form class="row" action="${context.url()}/files" autocomplete="off" data-submit-on-change>
       <select name="from" aria-label="Old side">
@@ -31,14 +32,14 @@
   `)
   <template id="new-comment">
     <form method="post" action="${context.url()}/threads" class="new-comment card card-body stack tight">
-      <input type="hidden" name="from" value="${selection.from()}">
-      <input type="hidden" name="to" value="${selection.to()}">
-      <input type="hidden" name="path">
-      <input type="hidden" name="side">
-      <input type="hidden" name="start_line">
-      <input type="hidden" name="line">
+      <input type="hidden" data-key name="from" value="${selection.from()}">
+      <input type="hidden" data-key name="to" value="${selection.to()}">
+      <input type="hidden" data-key name="path">
+      <input type="hidden" data-key name="side">
+      <input type="hidden" data-key name="start_line">
+      <input type="hidden" data-key name="line">
       <p class="muted small">New comment on <span data-range></span></p>
-      @template.ui.editor(page = page, label = "Write a comment", tools = @`<button type="button" class="link-button" data-suggest>Suggest a change</button>`, buttons = @`
+      @template.ui.editor(page = page, label = "Write a comment", tools = @`<button type="button" class="link-button" data-suggest hidden>Suggest a change</button>`, buttons = @`
         <button type="button" class="button" data-cancel-comment>Cancel</button>
         <button class="button">Comment now</button>
         <button class="button primary" name="draft">Save draft</button>

@@ -11,21 +11,21 @@
 @import dev.legate.server.merge.MergeCheck
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
-@import dev.legate.server.web.review.ConversationView
 @import dev.legate.server.web.review.Mark
+@import dev.legate.server.web.review.MergeView
 @import dev.legate.server.web.review.ReviewContext
-@import dev.legate.server.web.review.ThreadView
 @import java.util.List
 @param Page page
 @param ReviewContext context
-@param ConversationView conversation
+@param MergeView merge
 !{Review review = context.review();}
-!{MergeCheck check = conversation.mergeCheck();}
+!{MergeCheck check = merge.check();}
 !{Mark state = check == null ? Mark.of(review) : check.isMergeable() ? new Mark("check", "success", "Ready to merge") : new Mark("lock", "warning", "Cannot merge yet");}
-!{List<ThreadView> unresolved = conversation.listUnresolvedThreads();}
-<section id="merge" class="card merge-box ${state.tone()}">
-  <div class="card-header">@template.ui.icon(state.icon()) <h2>${state.text()}</h2></div>
-  <ul class="item-list compact">
+!{List<Long> unresolved = merge.unresolvedThreadIds();}
+!{String liveUrl = context.url() + "/merge-box?revision=" + merge.shownRevision();}
+<section id="merge" class="card merge-box">
+  <div id="merge-state" class="card-header ${state.tone()}" data-live="${liveUrl}">@template.ui.icon(state.icon()) <h2>${state.text()}</h2></div>
+  <ul id="merge-checks" class="item-list compact" data-live="${liveUrl}">
     @if(check == null)
       <li>${state.text()} by ${review.getClosedBy().getLogin()} @template.review.stamp(page, context, review.getClosed())</li>
     @else
@@ -51,7 +51,7 @@
       </li>
     @endfor
     @if(!unresolved.isEmpty())
-      <li><span class="muted">@template.ui.icon("comment")</span><a href="#${unresolved.getFirst().elementId()}">${formatCount(unresolved.size(), "unresolved thread")}</a></li>
+      <li><span class="muted">@template.ui.icon("comment")</span><a href="#thread-${unresolved.getFirst()}">${formatCount(unresolved.size(), "unresolved thread")}</a></li>
     @endif
     @for(AutoMerge autoMerge : context.reviews().listAutoMerges(review))
       <li>
@@ -64,6 +64,6 @@
     @endfor
   </ul>
   @if(check != null && page.access().has(Permission.WRITE))
-    <div class="card-footer">@template.review.mergeForm(page, context, check)</div>
+    <div class="card-footer">@template.review.mergeForm(page, context, check, merge.shownRevision(), liveUrl)</div>
   @endif
 </section>

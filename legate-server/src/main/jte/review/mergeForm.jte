@@ -8,18 +8,26 @@
 @param Page page
 @param ReviewContext context
 @param MergeCheck check
+@param int shownRevision
+@param String liveUrl
 !{Review review = context.review();}
 !{boolean waitsOnlyForStack = !check.isMergeable() && check.blockers().stream().allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.DEPENDENCY);}
 @template.ui.form(page = page, action = context.url() + "/merge", layout = "row", content = @`
   <input type="hidden" name="expected_head" value="${Reviews.getHeadId(review)}">
-  @if(waitsOnlyForStack)
-    <button class="button primary" formaction="${context.url()}/merge-stack">@template.ui.icon("merge") Merge ${formatCount(context.reviews().listOpenDependencies(review).size() + 1, "review")} in order</button>
-  @else
-    <button class="button primary" disabled="${!check.isMergeable()}">@template.ui.icon("merge") Merge</button>
-  @endif
-  @if(!check.isMergeable() && context.reviews().listAutoMerges(review).isEmpty())
-    <button class="button" formaction="${context.url()}/auto-merge">Merge when ready</button>
-  @endif
+  <span id="merge-buttons" class="transparent" data-live="${liveUrl}">
+    @if(shownRevision != context.currentRevision())
+      <a class="button" href="${context.getFilesUrl(shownRevision, context.currentRevision())}">See revision ${context.currentRevision()} before merging</a>
+    @else
+      @if(waitsOnlyForStack)
+        <button class="button primary" formaction="${context.url()}/merge-stack">@template.ui.icon("merge") Merge ${formatCount(context.reviews().listOpenDependencies(review).size() + 1, "review")} in order</button>
+      @else
+        <button class="button primary" disabled="${!check.isMergeable()}">@template.ui.icon("merge") Merge</button>
+      @endif
+      @if(!check.isMergeable() && context.reviews().listAutoMerges(review).isEmpty())
+        <button class="button" formaction="${context.url()}/auto-merge">Merge when ready</button>
+      @endif
+    @endif
+  </span>
   <select name="merge_method" aria-label="Merge method">
     <option value="merge">Merge commit</option>
     <option value="squash">Squash</option>
@@ -28,7 +36,7 @@
   @if(Reviews.followsBranch(review))
     <label class="choice"><input type="checkbox" name="delete_source_branch" value="true" checked="${review.getDeleteSourceBranch()}">Delete the branch</label>
   @endif
-  <details class="disclosure push-right">
+  <details class="disclosure push-right" data-keep-text>
     <summary class="link-button">Edit commit message</summary>
     <div class="stack tight">
       <input name="commit_title" aria-label="Commit title" placeholder="Default title">

@@ -13,7 +13,7 @@
 <details class="menu">
   <summary id="review-menu" class="button primary" data-shortcut="a">
     Review
-    @template.review.draftBadges(draft)
+    @template.review.draftBadges(context)
     @template.ui.icon("chevron")
   </summary>
   <div class="menu-panel form">
@@ -26,12 +26,10 @@
           <label class="choice"><input type="radio" name="verdict" value="approve" checked="${savedVerdict == Verdict.APPROVE}">Approve</label>
           <label class="choice"><input type="radio" name="verdict" value="request_changes" checked="${savedVerdict == Verdict.REQUEST_CHANGES}">Request changes</label>
         </div>
-        @if(!page.isReachable(context.owner()))
-          <p class="notice warning">Comments publish now, but a vote needs ${context.owner()}, which is unreachable. If you vote, everything is kept as your draft.</p>
-        @endif
+        <p class="notice warning" data-if-unreachable="${context.owner()}" hidden="${page.isReachable(context.owner())}">Comments publish now, but a vote needs ${context.owner()}, which is unreachable. If you vote, everything is kept as your draft.</p>
       @endif
       @template.ui.editor(page = page, label = "Summary", value = draft.getBody(), buttons = @`
-        <button class="button primary">Publish review</button>
+        <button class="button primary" data-publishes="${context.url()}">Publish review</button>
         <button class="button" formaction="${context.url()}/drafts/discard" data-confirm="Discard all your drafts on this review?">Discard drafts</button>
       `)
     `)

@@ -7,7 +7,7 @@
 <section class="card">
   <div class="card-header">
     <h2 class="grow">Rescued pushes</h2>
-    @template.ui.form(page = page, action = "/-/rescue-notices/dismiss", disabled = !page.isPrimaryReachable(), content = @`
+    @template.ui.form(page = page, action = "/-/rescue-notices/dismiss", requiredSite = page.primary(), content = @`
       <button class="button small">Dismiss</button>
     `)
   </div>

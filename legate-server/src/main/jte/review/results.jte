@@ -1,7 +1,9 @@
 @import static dev.legate.server.web.page.Formats.formatCount
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import static dev.legate.server.web.page.Formats.formatSentence
+@import dev.legate.server.search.StateTerms
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Urls
 @import dev.legate.server.web.review.SearchView
 @import java.util.List
 @param Page page
@@ -18,7 +20,7 @@
     <h2 class="grow">${formatCount(search.result().totalCount(), "review")}</h2>
     <nav class="segmented" aria-label="State">
       @for(String state : List.of("open", "merged", "closed"))
-        <a href="?q=is:${state}" aria-current="${formatCurrent(search.query().equals("is:" + state))}">${formatSentence(state)}</a>
+        <a href="${Urls.addParameter(page.path(), "q", StateTerms.replaceState(search.query(), state))}" aria-current="${formatCurrent(StateTerms.selectsOnly(search.query(), state))}">${formatSentence(state)}</a>
       @endfor
     </nav>
   </div>

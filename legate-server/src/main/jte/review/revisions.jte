@@ -9,10 +9,11 @@
 @import dev.legate.server.web.review.ReviewContext
 @param Page page
 @param ReviewContext context
+@param Slice<Revision> revisions
 @param Slice<CommitInfo> commits
 @template.review.layout(page = page, context = context, tab = "revisions", content = @`
-  <ul class="card item-list">
-    @for(Revision revision : context.reviews().listRevisions(context.number()).reversed())
+  <ul class="card item-list" hidden="${revisions.items().isEmpty()}">
+    @for(Revision revision : revisions.items())
       !{int number = revision.getNumber();}
       <li>
         <div class="grow">
@@ -30,9 +31,9 @@
       </li>
     @endfor
   </ul>
-  <section class="card">
+  <section class="card" hidden="${commits.number() > 1 && commits.items().isEmpty()}">
     <div class="card-header"><h2>Commits of revision ${context.currentRevision()}</h2></div>
     @template.code.commitList(page, commits.items())
   </section>
-  @template.ui.pager(commits)
+  @template.ui.pager(commits.hasNext() ? commits : revisions)
 `)

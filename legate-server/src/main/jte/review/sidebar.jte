@@ -14,11 +14,10 @@
 @param ConversationView conversation
 !{Review review = context.review();}
 !{String editUrl = context.url() + "/edit";}
-!{boolean disabled = !page.isReachable(context.owner());}
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
 !{List<Review> stack = context.reviews().listStack(review);}
 <div class="sidebar stack">
-  <datalist id="users" data-source="${page.projectUrl()}/user-options"></datalist>
+  <datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
   @if(context.mayEdit())
     @template.ui.unreachable(page, context.owner(), "Changing this review")
   @endif
@@ -38,14 +37,14 @@
   <section id="reviewers" class="stack tight">
     <h2 class="caption">Reviewers</h2>
     @for(ReviewUser reviewer : conversation.listReviewers(review))
-      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         @template.review.reviewer(page, reviewer, conversation.findVote(reviewer).orElse(null), editable)
       `)
     @else
       <p class="muted">None yet.</p>
     @endfor
     @if(editable)
-      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         <input class="grow" name="add_reviewers" aria-label="Add reviewers" placeholder="Add reviewers" list="users" autocomplete="off" required>
         <button class="button">Add</button>
       `)
@@ -76,7 +75,7 @@
   @endif
   <section id="labels" class="stack tight">
     <h2 class="caption">Labels</h2>
-    @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+    @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
       @for(String label : review.getLabelsList())
         <span class="badge accent">
           ${label}
@@ -89,7 +88,7 @@
       @endfor
     `)
     @if(context.mayEdit())
-      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         <input class="grow" name="add_labels" aria-label="Add labels" placeholder="Add labels" required>
         <button class="button">Add</button>
       `)
@@ -104,7 +103,7 @@
   </section>
   @if(context.mayEdit() && review.getState() != Review.State.MERGED)
     <section>
-      @template.ui.form(page = page, action = editUrl, layout = "row", disabled = disabled, content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         @if(Reviews.isOpen(review))
           <button class="button" name="draft" value="${String.valueOf(!review.getDraft())}">${review.getDraft() ? "Mark as ready" : "Mark as draft"}</button>
           <button class="button danger" name="closed" value="true">Close review</button>

@@ -8,12 +8,14 @@
 @import dev.legate.server.web.page.Urls
 @import dev.legate.server.web.review.ReviewContext
 @import dev.legate.server.web.review.ThreadView
+@import java.util.List
 @param Page page
 @param ReviewContext context
 @param ThreadView thread
+@param List<Comment> comments
 @param boolean withExcerpt
 !{CommentAnchor anchor = thread.anchor();}
-!{String url = context.url() + "/threads/" + thread.id();}
+!{String url = context.getThreadUrl(thread);}
 <details id="${thread.elementId()}" class="card thread" open="${!thread.resolved() || !thread.drafts().isEmpty()}">
   <summary class="card-header">
     @if(withExcerpt)
@@ -46,8 +48,11 @@
       </tbody>
     </table>
   @endif
-  @for(Comment comment : thread.comments())
+  @for(Comment comment : comments)
     @template.review.comment(page, context, comment, thread)
+    @if(comments.size() < thread.comments().size() && comment.equals(comments.getFirst()) && !page.path().equalsIgnoreCase(url))
+      <p class="card-footer"><a href="${url}">Show the whole thread, with ${formatCount(thread.comments().size() - comments.size(), "more comment")}</a></p>
+    @endif
   @endfor
   @for(NewComment draft : thread.drafts())
     !{String draftUrl = context.url() + "/drafts/" + draft.getDraftId();}

@@ -6,5 +6,5 @@
 @param ReviewContext context
 @param List<ThreadView> threads
 @for(ThreadView thread : threads)
-  @template.review.thread(page, context, thread, false)
+  @template.review.thread(page, context, thread, thread.listPreview(), false)
 @endfor

@@ -7,7 +7,8 @@
 @param Content tools = null
 @param Content buttons
 <div class="editor stack tight">
-  <textarea name="${name}" aria-label="${label}" placeholder="${label}">${value}</textarea>
+  <%-- Browsers drop the first line break of a text area. --%>
+  <textarea name="${name}" aria-label="${label}" placeholder="${label}">${"\n" + value}</textarea>
   <div class="editor-preview markdown" hidden></div>
   <div class="row">
     <button type="button" class="link-button" data-toggle-preview="${page.projectUrl()}/preview">Preview</button>

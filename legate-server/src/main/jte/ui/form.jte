@@ -3,11 +3,11 @@
 @param Page page
 @param String action
 @param String layout = null
-@param boolean disabled = false
+@param String requiredSite = null
 @param boolean reload = false
 @param Content content
 <%-- Inside a data-region, a form refreshes only that region unless reload is set. --%>
 <form method="post" action="${action}" class="stack tight" data-reload="${reload}">
   <input type="hidden" name="_csrf" value="${page.csrfToken()}">
-  <fieldset class="${layout}" disabled="${disabled}">${content}</fieldset>
+  <fieldset class="${layout}" data-required-site="${requiredSite}" disabled="${requiredSite != null && !page.isReachable(requiredSite)}">${content}</fieldset>
 </form>

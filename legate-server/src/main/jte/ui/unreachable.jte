@@ -2,6 +2,4 @@
 @param Page page
 @param String site
 @param String action
-@if(!page.isReachable(site))
-  <p class="notice warning">${action} needs ${site}, which is unreachable now.</p>
-@endif
+<p class="notice warning" data-if-unreachable="${site}" hidden="${page.isReachable(site)}">${action} needs ${site}, which is unreachable now.</p>

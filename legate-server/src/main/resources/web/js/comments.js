@@ -2,7 +2,7 @@
 
 import { getFile } from "./diff.js";
 import { delegateEvent, findElement, findElements, requireType } from "./dom.js";
-import { discardSavedText } from "./editor.js";
+import { discardUnsentText, getFormKey, listUnsentForms } from "./unsent.js";
 
 const LINE_NUMBER_SELECTOR = "[data-commentable] .number";
 
@@ -31,6 +31,21 @@ function setSelection(cells) {
 }
 
 /**
+ * Returns the cells of a range, or none if it has hidden lines, which a suggestion would delete.
+ * @param {HTMLElement} file
+ * @param {"old" | "new"} side
+ * @param {number} first
+ * @param {number} last
+ */
+function findLines(file, side, first, last) {
+  const cells = findElements(`.code[data-${side}]`, file).filter((candidate) => {
+    const line = Number(candidate.dataset[side]);
+    return line >= first && line <= last;
+  });
+  return cells.length === last - first + 1 ? cells : [];
+}
+
+/**
  * Selects `cell`, or with `extend` all lines between the anchor and `cell` on the anchor's side.
  * @param {HTMLElement} cell
  * @param {boolean} extend
@@ -43,12 +58,8 @@ export function selectLine(cell, extend) {
   const [first, last] = [anchorCell, cell]
     .map((end) => Number(end.dataset[side]))
     .sort((a, b) => a - b);
-  const cells = findElements(`.code[data-${side}]`, getFile(cell)).filter((candidate) => {
-    const line = Number(candidate.dataset[side]);
-    return line >= first && line <= last;
-  });
-  // A range across hidden lines is ignored, because a suggestion would silently delete them.
-  if (cells.length === last - first + 1) {
+  const cells = findLines(getFile(cell), side, first, last);
+  if (cells.length > 0) {
     setSelection(cells);
   }
 }
@@ -81,35 +92,77 @@ function getOrCreateRegion(cell, side) {
   return region;
 }
 
+/** @param {Record<string, string>} anchor the values of the form's hidden fields */
+function createForm(anchor) {
+  const template = requireType(findElement("#new-comment"), HTMLTemplateElement);
+  const form = requireType(
+    document.importNode(template.content, true).firstElementChild,
+    HTMLFormElement,
+  );
+  for (const [name, value] of Object.entries(anchor)) {
+    requireType(form.elements.namedItem(name), HTMLInputElement).value = value;
+  }
+  const { start_line: startLine, line } = anchor;
+  const range = startLine === line ? `line ${line}` : `lines ${startLine} to ${line}`;
+  findElement("[data-range]", form)?.append(line === "0" ? "the file" : range);
+  return form;
+}
+
 /**
+ * Returns the form for a comment on `cells`. A form with text never moves to other lines.
  * @param {HTMLElement} region
  * @param {"old" | "new"} side
  * @param {HTMLElement[]} cells the lines to comment on; none for the whole file
  */
-function openForm(region, side, cells) {
+function getOrCreateForm(region, side, cells) {
+  const form = createForm({
+    path: getFile(region).dataset.path ?? "",
+    side,
+    start_line: cells.at(0)?.dataset[side] ?? "0",
+    line: cells.at(-1)?.dataset[side] ?? "0",
+  });
+  const suggestButton = requireType(findElement("[data-suggest]", form), HTMLElement);
+  suggestButton.hidden = side === "old" || cells.length === 0;
+  suggestButton.dataset.suggest = cells.map((cell) => cell.textContent).join("\n");
+  return (
+    [...document.forms].find((other) => getFormKey(other) === getFormKey(form)) ??
+    region.appendChild(form)
+  );
+}
+
+/** @param {Parameters<typeof getOrCreateForm>} target */
+function openForm(...target) {
   for (const other of findElements(".new-comment")) {
     if (!other.querySelector("textarea")?.value) {
       other.remove();
     }
   }
-  if (!findElement(".new-comment", region)) {
-    region.append(
-      requireType(findElement("#new-comment"), HTMLTemplateElement).content.cloneNode(true),
-    );
+  getOrCreateForm(...target)
+    .querySelector("textarea")
+    ?.focus();
+}
+
+/** Reopens each unsent comment below its lines, or above the diff if they are not displayed. */
+function restoreForms() {
+  const blankForm = createForm({});
+  const selection = new FormData(blankForm);
+  for (const { keyFields } of listUnsentForms(`${blankForm.getAttribute("action")}?`)) {
+    const anchor = Object.fromEntries(keyFields);
+    const side = anchor.side === "old" ? "old" : "new";
+    const file = findElement(`.file[data-path="${CSS.escape(anchor.path)}"]`);
+    const cells =
+      file && anchor.from === selection.get("from") && anchor.to === selection.get("to")
+        ? findLines(file, side, Number(anchor.start_line), Number(anchor.line))
+        : [];
+    const lastCell = cells.at(-1);
+    if (lastCell) {
+      getOrCreateForm(getOrCreateRegion(lastCell, side), side, cells);
+    } else {
+      const form = createForm(anchor);
+      findElement("[data-range]", form)?.append(` (${anchor.path}, revision ${anchor.to})`);
+      findElement("#unsent-comments")?.append(form);
+    }
   }
-  const form = requireType(findElement(".new-comment", region), HTMLFormElement);
-  const startLine = cells.at(0)?.dataset[side] ?? "0";
-  const line = cells.at(-1)?.dataset[side] ?? "0";
-  const fields = { path: getFile(region).dataset.path ?? "", side, start_line: startLine, line };
-  for (const [name, value] of Object.entries(fields)) {
-    requireType(form.elements.namedItem(name), HTMLInputElement).value = value;
-  }
-  const range = cells.length > 1 ? `lines ${startLine} to ${line}` : `line ${line}`;
-  findElement("[data-range]", form)?.replaceChildren(cells.length ? range : "this file");
-  const suggestButton = requireType(findElement("[data-suggest]", form), HTMLElement);
-  suggestButton.hidden = side === "old" || cells.length === 0;
-  suggestButton.dataset.suggest = cells.map((cell) => cell.textContent).join("\n");
-  form.querySelector("textarea")?.focus();
 }
 
 export function commentOnSelection() {
@@ -141,6 +194,10 @@ document.addEventListener("mouseup", () => {
   }
 });
 
+if (findElement("#new-comment")) {
+  restoreForms();
+}
+
 document.addEventListener("form-accepted", clearSelection);
 
 delegateEvent("click", "[data-comment-on-file]", (button) =>
@@ -153,7 +210,7 @@ delegateEvent("click", "[data-comment-on-file]", (button) =>
 
 delegateEvent("click", "[data-cancel-comment]", (button) => {
   const form = requireType(button.closest("form"), HTMLFormElement);
-  discardSavedText(form);
+  discardUnsentText(form);
   form.remove();
   clearSelection();
 });

@@ -1,8 +1,17 @@
 // Small controls: menus, copy buttons, list filters and display preferences.
 
-import { delegateEvent, fetchFragment, findElements, observeElements, requireType } from "./dom.js";
+import {
+  delegateEvent,
+  fetchFragment,
+  findElement,
+  findElements,
+  observeElements,
+  requireType,
+  sendRequest,
+} from "./dom.js";
 
 const PREFERENCE_MAX_AGE_SECONDS = 365 * 24 * 60 * 60;
+const COMPLETED_FIELD_SELECTOR = "input[list], input:has(+ [data-options])";
 const COPY_FEEDBACK_MILLIS = 1200;
 
 /** @param {EventTarget | null} exception a node whose enclosing menu stays open */
@@ -59,10 +68,37 @@ observeElements("time", (time) => {
   time.title = timeFormat.format(new Date(requireType(time, HTMLTimeElement).dateTime));
 });
 
-delegateEvent("input", "input[list=users]", async (element) => {
-  const { list, value } = requireType(element, HTMLInputElement);
-  const options = await fetchFragment(
-    `${list?.dataset.source}?${new URLSearchParams({ q: value })}`,
-  ).catch(() => "");
-  list?.replaceChildren(options);
-});
+/**
+ * Fills the list of a field with the server's matches for the field's text.
+ * @param {HTMLElement} element
+ */
+async function loadOptions(element) {
+  const input = requireType(element, HTMLInputElement);
+  const list = requireType(input.list ?? input.nextElementSibling, HTMLElement);
+  const url = new URL(list.dataset.options ?? "", location.href);
+  const query = input.value;
+  url.searchParams.set("q", query);
+  const options = await fetchFragment(url).catch(() => "");
+  if (input.value === query) {
+    list.replaceChildren(options);
+  }
+}
+
+delegateEvent("focusin", COMPLETED_FIELD_SELECTOR, loadOptions);
+delegateEvent("input", COMPLETED_FIELD_SELECTOR, loadOptions);
+
+/** Follows a link to a comment or a thread that is on another page of the conversation. */
+async function showLinkedComment() {
+  const reviewUrl = findElement("#timeline")?.dataset.reviewUrl;
+  const [, kind, id] = location.hash.match(/^#(comment|thread)-(\d+)$/) ?? [];
+  if (reviewUrl && id && !findElement(location.hash)) {
+    // A deleted comment leaves the conversation open.
+    const response = await sendRequest(`${reviewUrl}/${kind}s/${id}`).catch(() => null);
+    if (response) {
+      location.replace(response.headers.get("Location") ?? response.url);
+    }
+  }
+}
+
+showLinkedComment();
+addEventListener("hashchange", showLinkedComment);

@@ -51,7 +51,7 @@ export function requireType(value, type) {
 /**
  * Sends a request whose errors the server reports as plain text, and throws that text.
  * @param {string | URL} url
- * @param {{method?: string, body?: URLSearchParams, headers?: Record<string, string>}} options
+ * @param {RequestInit & {headers?: Record<string, string>}} options
  */
 export async function sendRequest(url, options = {}) {
   const headers = {
@@ -65,6 +65,7 @@ export async function sendRequest(url, options = {}) {
   if (!response.ok) {
     throw new Error(
       (await response.text()) || `The server responded with status ${response.status}.`,
+      { cause: response.status },
     );
   }
   return response;

@@ -3,11 +3,19 @@
 import {
   delegateEvent,
   fetchFragment,
+  findElement,
   findElements,
+  parseHtml,
   reportFailure,
   requireType,
   sendRequest,
 } from "./dom.js";
+import { discardUnsentText, findUnsentWarning } from "./unsent.js";
+
+const EDIT_CONFLICT_STATUS = 412;
+
+/** @type {WeakSet<HTMLFormElement>} Forms whose user was shown the change that they replace. */
+const conflictingForms = new WeakSet();
 
 /** @type {WeakMap<HTMLFormElement, {request: string, key: string}>} */
 const failedAttempts = new WeakMap();
@@ -27,13 +35,18 @@ function getIdempotencyKey(form, request) {
 }
 
 /**
- * Renders `region` again, leaving other open editors untouched.
+ * Renders `region` again. Its other forms keep their text.
  * @param {HTMLElement} region
  */
 async function refreshRegion(region) {
-  const sourceUrl = region.closest("[data-source]")?.getAttribute("data-source") ?? location.href;
-  const fragment = await fetchFragment(sourceUrl);
-  region.replaceChildren(...(fragment.getElementById(region.id)?.childNodes ?? []));
+  const source = region.closest("[data-source]")?.getAttribute("data-source") ?? "";
+  const url = new URL(source, location.href);
+  url.searchParams.set("region", region.id);
+  const fragment = await fetchFragment(url);
+  region.replaceChildren(
+    ...(fragment.getElementById(region.id)?.childNodes ?? []),
+    ...findElements(".new-comment:not([aria-busy])", region),
+  );
   document.dispatchEvent(new Event("region-refreshed"));
 }
 
@@ -56,36 +69,69 @@ async function submitForm(form, submitter) {
   const url = submitter?.getAttribute("formaction") ?? form.getAttribute("action") ?? "";
   const body = new URLSearchParams();
   new FormData(form, submitter).forEach((value, name) => body.append(name, String(value)));
+  if (conflictingForms.has(form)) {
+    body.set("overwrite", "true");
+  }
   const headers = { "Idempotency-Key": getIdempotencyKey(form, `${url} ${body}`) };
-  const response = await sendRequest(url, { method: "POST", body, headers });
+  const response = await sendRequest(url, { method: "POST", body, headers }).catch((error) => {
+    if (error.cause === EDIT_CONFLICT_STATUS) {
+      conflictingForms.add(form);
+    }
+    throw error;
+  });
+  failedAttempts.delete(form);
+  discardUnsentText(form);
+  document.dispatchEvent(new Event("form-accepted"));
   const region = form.closest("[data-region]");
-  if (region instanceof HTMLElement && !form.hasAttribute("data-reload")) {
-    await refreshRegion(region);
+  const nextUrl = response.headers.get("Location");
+  if (nextUrl === null) {
+    // The response is a page that cannot be requested again, because it has a secret.
+    const main = requireType(findElement("main", parseHtml(await response.text())), HTMLElement);
+    findElement("main")?.replaceWith(main);
+    scrollTo(0, 0);
+  } else if (region instanceof HTMLElement && !form.hasAttribute("data-reload")) {
+    // The form was accepted, so a failure here must not be shown as a refusal.
+    await refreshRegion(region).catch(() => location.reload());
   } else {
     form.reset();
-    loadPage(new URL(response.headers.get("Location") ?? "", location.href));
+    loadPage(new URL(nextUrl, location.href));
   }
-  failedAttempts.delete(form);
-  document.dispatchEvent(new CustomEvent("form-accepted", { detail: form }));
 }
 
-delegateEvent("submit", "form[method=post]:not([data-native])", async (element, event) => {
+/**
+ * @param {HTMLElement} form
+ * @param {boolean} busy whether the form is being sent, so that text typed now would be lost
+ */
+function setBusy(form, busy) {
+  form.ariaBusy = busy ? "true" : null;
+  form.querySelectorAll("textarea").forEach((textarea) => (textarea.readOnly = busy));
+}
+
+delegateEvent("submit", "form[method=post]", async (element, event) => {
   event.preventDefault();
   const form = requireType(element, HTMLFormElement);
-  const question = event.submitter?.dataset.confirm;
+  const { submitter } = event;
+  const question = submitter && (submitter.dataset.confirm ?? findUnsentWarning(submitter));
   if (form.ariaBusy || (question && !confirm(question))) {
     return;
   }
-  form.ariaBusy = "true";
+  setBusy(form, true);
   // After a success the form is about to be replaced, and stays busy to prevent a second submission.
-  if (!(await reportFailure(form, () => submitForm(form, event.submitter)))) {
-    form.ariaBusy = null;
+  if (!(await reportFailure(form, () => submitForm(form, submitter)))) {
+    setBusy(form, false);
+  }
+});
+
+// After a quick response, the second half of a double click would hit whatever replaced the form.
+delegateEvent("click", "form[method=post] button:not([type=button])", (_, event) => {
+  if (event.detail > 1) {
+    event.preventDefault();
   }
 });
 
 // The back-forward cache restores a page with its forms still busy.
 addEventListener("pageshow", () =>
-  findElements("form[aria-busy]").forEach((form) => (form.ariaBusy = null)),
+  findElements("form[aria-busy]").forEach((form) => setBusy(form, false)),
 );
 
 delegateEvent("change", "form[data-submit-on-change]", (form) =>

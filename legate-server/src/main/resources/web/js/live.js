@@ -1,41 +1,42 @@
-// Keeps parts of an open page current: the link's state, pending marks and included fragments.
+// Keeps an open page current: its live parts, pending marks and what depends on a site link.
 
-import {
-  fetchFragment,
-  findElement,
-  findElements,
-  observeElements,
-  parseHtml,
-  reportFailure,
-  sendRequest,
-} from "./dom.js";
+import { fetchFragment, findElement, findElements, observeElements, sendRequest } from "./dom.js";
 
-const POLL_INTERVAL_MILLIS = 30_000;
+const POLL_INTERVAL_MILLIS = 10_000;
+const POLL_TIMEOUT_MILLIS = 30_000;
 
 /** Long enough for a record to reach the primary and be acknowledged. */
 const FINALITY_DELAY_MILLIS = 1000;
 
 /** @type {WeakMap<HTMLElement, string>} */
-const lastResponses = new WeakMap();
+const lastVersions = new WeakMap();
 let finalityTimer = 0;
+let lastPoll = Promise.resolve();
 
-/** @param {HTMLElement} element */
-async function refreshElement(element) {
-  const html = await (await sendRequest(element.dataset.live ?? "")).text();
-  // An unchanged response is skipped, so that a screen reader does not announce it again.
-  if (lastResponses.get(element) !== html) {
-    lastResponses.set(element, html);
-    for (const replacement of parseHtml(html).children) {
-      document.getElementById(replacement.id)?.replaceChildren(...replacement.childNodes);
+/**
+ * Updates each part whose `data-live` is `url` from the element with the same ID at that URL.
+ * @param {string} url
+ * @param {AbortSignal} signal
+ */
+async function refreshParts(url, signal) {
+  const fragment = await fetchFragment(url, { signal });
+  for (const part of findElements(`[data-live="${CSS.escape(url)}"]`)) {
+    const replacement = fragment.getElementById(part.id) ?? document.createElement("div");
+    // An unchanged part is skipped, so that it keeps the focus and is not announced again.
+    if (lastVersions.get(part) !== replacement.outerHTML) {
+      lastVersions.set(part, replacement.outerHTML);
+      part.className = replacement.className;
+      part.replaceChildren(...replacement.childNodes);
     }
   }
 }
 
-async function refreshPendingMarks() {
+/** @param {AbortSignal} signal */
+async function refreshPendingMarks(signal) {
   const marks = findElements(".pending[data-sequence]");
   const url = findElement("[data-finality-url]")?.dataset.finalityUrl;
   if (marks.length > 0 && url) {
-    const finalSequence = await (await sendRequest(url)).json();
+    const finalSequence = await (await sendRequest(url, { signal })).json();
     for (const mark of marks.filter(
       (candidate) => Number(candidate.dataset.sequence) <= finalSequence,
     )) {
@@ -45,24 +46,56 @@ async function refreshPendingMarks() {
   }
 }
 
-// A failure leaves the page as it was rendered, until the next poll.
-function refreshAll() {
-  if (!document.hidden) {
-    Promise.allSettled([refreshPendingMarks(), ...findElements("[data-live]").map(refreshElement)]);
+function applyLinkState() {
+  const unreachableSites = findElement(".site-link")?.dataset.unreachableSites?.split(" ") ?? [];
+  for (const control of findElements("[data-required-site]")) {
+    control.toggleAttribute(
+      "disabled",
+      unreachableSites.includes(control.dataset.requiredSite ?? ""),
+    );
+  }
+  for (const notice of findElements("[data-if-unreachable]")) {
+    notice.hidden = !unreachableSites.includes(notice.dataset.ifUnreachable ?? "");
   }
 }
 
-setInterval(refreshAll, POLL_INTERVAL_MILLIS);
-document.addEventListener("visibilitychange", refreshAll);
-document.addEventListener("region-refreshed", refreshAll);
+async function pollServer() {
+  const signal = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
+  const urls = new Set(findElements("[data-live]").map((part) => part.dataset.live ?? ""));
+  const results = await Promise.allSettled([
+    refreshPendingMarks(signal),
+    ...[...urls].map((url) => refreshParts(url, signal)),
+  ]);
+  applyLinkState();
+  findElement("#outdated-banner")?.toggleAttribute(
+    "hidden",
+    results.every((result) => result.status === "fulfilled"),
+  );
+}
+
+// Polls run one at a time, so that an older response never replaces a newer one.
+function requestPoll() {
+  if (!document.hidden) {
+    lastPoll = lastPoll.then(pollServer);
+  }
+}
+
+function schedulePoll() {
+  setTimeout(() => {
+    requestPoll();
+    lastPoll.then(schedulePoll);
+  }, POLL_INTERVAL_MILLIS);
+}
+
+schedulePoll();
+document.addEventListener("visibilitychange", requestPoll);
+document.addEventListener("region-refreshed", requestPoll);
 
 observeElements(".pending[data-sequence]", () => {
   clearTimeout(finalityTimer);
-  finalityTimer = setTimeout(refreshAll, FINALITY_DELAY_MILLIS);
+  finalityTimer = setTimeout(requestPoll, FINALITY_DELAY_MILLIS);
 });
 
-observeElements("[data-include]", (element) =>
-  reportFailure(element, async () =>
-    element.append(await fetchFragment(element.dataset.include ?? "")),
-  ),
-);
+if (findElement("[data-deferred]")) {
+  requestPoll();
+}

@@ -14,6 +14,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.RefFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The protection rules of branches and tags, which live in each project's own state. */
@@ -61,6 +62,13 @@ public final class ProtectionService {
           names.stream().limit(MAX_LISTED_MATCH_COUNT).map(RefNames::shortenBranch).toList(),
           names.size() > MAX_LISTED_MATCH_COUNT);
     }
+  }
+
+  /** Must run on a node that holds the project. */
+  public Optional<ProtectionRule> findRule(ProjectAccess access, String pattern) {
+    return listRules(access).stream()
+        .filter(rule -> rule.getPattern().equals(normalizePattern(pattern)))
+        .findFirst();
   }
 
   /** Adds {@code rule}, or replaces the rule with the same pattern. */

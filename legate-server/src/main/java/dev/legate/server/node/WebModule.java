@@ -118,8 +118,6 @@ final class WebModule implements AutoCloseable {
         .registerRoutes(routes);
     new CommentActions(services.store(), services.comments(), services.drafts(), reviewDiffs, pages)
         .registerRoutes(routes);
-    new ReviewActions(
-            services.reviews(), services.users(), services.suggestions(), reviews.merges(), pages)
-        .registerRoutes(routes);
+    new ReviewActions(services, reviews.merges(), pages).registerRoutes(routes);
   }
 }

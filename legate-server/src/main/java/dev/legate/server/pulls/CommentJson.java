@@ -19,6 +19,9 @@ import java.util.OptionalInt;
 final class CommentJson {
   private record PatchKey(CommitRange range, String path) {}
 
+  /** A patch can take megabytes, and the comments of one file are usually adjacent. */
+  private static final int MAX_CACHED_PATCH_COUNT = 4;
+
   private final RenderContext context;
   private final ReviewLinks links;
   private final Map<PatchKey, PatchPositions> patches = new HashMap<>();
@@ -159,6 +162,9 @@ final class CommentJson {
     PatchKey key = new PatchKey(context.getRange(revision), path);
     PatchPositions patch = patches.get(key);
     if (patch == null) {
+      if (patches.size() == MAX_CACHED_PATCH_COUNT) {
+        patches.clear();
+      }
       patch =
           PatchPositions.read(
               context.snapshot().reader(), context.services().diffs(), key.range(), path);

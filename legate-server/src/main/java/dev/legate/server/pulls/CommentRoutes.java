@@ -15,6 +15,7 @@ import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +76,8 @@ public final class CommentRoutes {
     routes.delete(itemPath, READER, request -> deleteComment(request, kind));
   }
 
-  private static void listComments(
-      RequestContext request, RenderContext context, Comment.Kind kind) {
+  private static void listComments(RequestContext request, RenderContext context, Comment.Kind kind)
+      throws IOException {
     long sinceMillis = Parameters.readTimeMillis(request, "since").orElse(0L);
     boolean byUpdateTime =
         Parameters.readChoice(request, "sort", Map.of("created", false, "updated", true))
@@ -92,7 +93,7 @@ public final class CommentRoutes {
                 ? selected.sorted(Comparator.comparingLong(CommentRoutes::getUpdateTime))
                 : selected)
             .toList();
-    PullRequests.respondPage(
+    CommentPages.respondWithComments(
         request,
         descending ? comments.reversed() : comments,
         new CommentJson(context)::renderFromHeader);

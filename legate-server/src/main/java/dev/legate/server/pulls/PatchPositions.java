@@ -1,5 +1,6 @@
 package dev.legate.server.pulls;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.CommentAnchor.Side;
@@ -22,6 +23,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 final class PatchPositions {
   private static final Pattern HUNK_HEADER = Pattern.compile("@@ -(\\d+)\\S* \\+(\\d+)");
   private static final int MAX_EXCERPT_LINE_COUNT = 100;
+  private static final int MAX_EXCERPT_LINE_LENGTH = 500;
 
   /** A line number is 0 on a side that lacks the line. */
   private record Row(String text, int oldLine, int newLine, int headerPosition) {}
@@ -88,7 +90,7 @@ final class PatchPositions {
     int firstPosition = Math.max(headerPosition, position - MAX_EXCERPT_LINE_COUNT) + 1;
     return Stream.concat(
             Stream.of(rows.get(headerPosition)), rows.subList(firstPosition, position + 1).stream())
-        .map(Row::text)
+        .map(row -> Ascii.truncate(row.text(), MAX_EXCERPT_LINE_LENGTH, "..."))
         .collect(Collectors.joining("\n"));
   }
 }

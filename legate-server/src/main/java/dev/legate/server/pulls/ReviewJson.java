@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.Review;
@@ -129,14 +130,14 @@ final class ReviewJson {
         .put("start_line", location.startLine())
         .put("line", location.line())
         .put("outdated", location.outdated())
-        .set(
-            "comments",
-            renderArray(
-                thread.comments(),
-                comment ->
-                    renderStamp(comment.getAuthor(), comment.getCreated())
-                        .put("id", comment.getId())
-                        .put("body", context.reviews().loadBody(comment).getBody())));
+        .put("comment_count", thread.comments().size())
+        .set("comments", renderArray(CommentPages.listEmbedded(thread), this::renderThreadComment));
+  }
+
+  ObjectNode renderThreadComment(Comment header) {
+    return renderStamp(header.getAuthor(), header.getCreated())
+        .put("id", header.getId())
+        .put("body", context.reviews().loadBody(header).getBody());
   }
 
   static ObjectNode renderDraft(ReviewDraft draft) throws IOException {

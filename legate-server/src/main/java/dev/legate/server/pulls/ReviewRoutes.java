@@ -12,6 +12,7 @@ import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.review.CommentThread;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.HttpError;
@@ -47,6 +48,7 @@ public final class ReviewRoutes {
     renderers.addQuery(routes, REVIEW + "/stack", ReviewRoutes::listStack);
     renderers.addQuery(routes, REVIEW + "/events", ReviewRoutes::listEvents);
     renderers.addQuery(routes, REVIEW + "/threads", ReviewRoutes::listThreads);
+    renderers.addQuery(routes, REVIEW + "/threads/{id}/comments", ReviewRoutes::listThreadComments);
     routes.put(
         REVIEW + "/threads/{id}/resolution", READER, request -> resolveThread(request, true));
     routes.delete(
@@ -102,14 +104,27 @@ public final class ReviewRoutes {
         new ReviewJson(context)::renderEvent);
   }
 
-  private static void listThreads(RequestContext request, RenderContext context) {
+  private static void listThreads(RequestContext request, RenderContext context)
+      throws IOException {
     Review review = context.getReview(request);
     Revision revision =
         findRevisionParameter(request, context, "revision").orElse(review.getCurrentRevision());
-    PullRequests.respondPage(
+    CommentPages.respondWithThreads(
         request,
         context.reviews().listThreads(review.getNumber()),
         thread -> new ReviewJson(context).renderThread(review, thread, revision));
+  }
+
+  private static void listThreadComments(RequestContext request, RenderContext context)
+      throws IOException {
+    long threadId = request.pathParamAsLong("id");
+    CommentThread thread =
+        context.reviews().listThreads(context.getReview(request).getNumber()).stream()
+            .filter(candidate -> candidate.id() == threadId)
+            .findFirst()
+            .orElseThrow(() -> HttpError.notFound("The thread does not exist"));
+    CommentPages.respondWithComments(
+        request, thread.comments(), new ReviewJson(context)::renderThreadComment);
   }
 
   private static Optional<Revision> findRevisionParameter(

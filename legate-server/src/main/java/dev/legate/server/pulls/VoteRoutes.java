@@ -67,8 +67,9 @@ public final class VoteRoutes {
     routes.post(PullRequests.REVIEW + "/draft/publish", READER, this::publishDraft);
   }
 
-  private static void listSummaries(RequestContext request, RenderContext context) {
-    PullRequests.respondPage(
+  private static void listSummaries(RequestContext request, RenderContext context)
+      throws IOException {
+    CommentPages.respondWithComments(
         request,
         context
             .reviews()
@@ -76,13 +77,14 @@ public final class VoteRoutes {
         new CommentJson(context)::renderFromHeader);
   }
 
-  private static void listSummaryComments(RequestContext request, RenderContext context) {
+  private static void listSummaryComments(RequestContext request, RenderContext context)
+      throws IOException {
     Comment summary = getSummary(request, context.reviews());
     List<Comment> comments =
         context.reviews().listCommentHeaders(summary.getReviewNumber()).stream()
             .filter(comment -> comment.getSummaryId() == summary.getId())
             .toList();
-    PullRequests.respondPage(request, comments, new CommentJson(context)::renderFromHeader);
+    CommentPages.respondWithComments(request, comments, new CommentJson(context)::renderFromHeader);
   }
 
   private void createSummary(RequestContext request) {

@@ -15,6 +15,7 @@ import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewDraftOrBuilder;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.federation.RepeatableIds;
@@ -206,7 +207,8 @@ public final class DraftService {
         .build();
   }
 
-  private static int findIndex(ReviewDraft.Builder draft, long draftId) {
+  /** Returns the index of the comment {@code draftId}, or refuses with {@code NOT_FOUND}. */
+  public static int findIndex(ReviewDraftOrBuilder draft, long draftId) {
     int index =
         Iterables.indexOf(draft.getCommentsList(), comment -> comment.getDraftId() == draftId);
     if (index < 0) {

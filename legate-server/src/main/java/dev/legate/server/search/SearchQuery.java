@@ -54,7 +54,7 @@ record SearchQuery(List<Condition> conditions, Order order) {
           "user-review-requested");
 
   private static final Set<String> SELF_ALIASES = Set.of("@me", "self");
-  private static final Pattern TOKEN =
+  static final Pattern TOKEN =
       Pattern.compile(
           "(?U)(?<negation>-(?=\\S))?(?<term>(?:(?<qualifier>[a-zA-Z][a-zA-Z-]*+):)?(?:\"(?<quoted>[^\"]*+)\"?|(?<plain>\\S++)))");
 

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
-import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
@@ -31,6 +30,7 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   private static final double TIMEOUT_MILLIS = 60_000;
 
   private final List<String> errors = new ArrayList<>();
+  private final List<String> questions = new ArrayList<>();
   private Playwright playwright;
   private Browser browser;
 
@@ -63,6 +63,7 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     browser.contexts().forEach(BrowserContext::close);
     List<String> reported = List.copyOf(errors);
     errors.clear();
+    questions.clear();
     assertThat(reported).isEmpty();
   }
 
@@ -78,7 +79,10 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
             .newContext(new Browser.NewContextOptions().setBaseURL(site.url().toString()))
             .newPage();
     page.setDefaultTimeout(TIMEOUT_MILLIS);
-    page.onDialog(Dialog::accept);
+    page.onDialog(dialog -> {
+      questions.add(dialog.message());
+      dialog.accept();
+    });
     page.onPageError(errors::add);
     page.onConsoleMessage(message -> {
       if (message.text().contains("Content Security Policy")) {
@@ -89,6 +93,11 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     fillField(page, "Access token", user.token());
     submitForm(page, "Sign in");
     return page;
+  }
+
+  /** Returns the text of the confirmations so far, all of which were accepted. */
+  List<String> listQuestions() {
+    return List.copyOf(questions);
   }
 
   static Locator findButton(Locator scope, String name) {
@@ -103,6 +112,15 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   static Locator findField(Page page, String label) {
     return page.getByLabel(label, new Page.GetByLabelOptions().setExact(true))
         .filter(new Locator.FilterOptions().setVisible(true));
+  }
+
+  static Locator findLineNumber(Page page, int newLine) {
+    return page.locator(".number:has(+ [data-new='%d'])".formatted(newLine));
+  }
+
+  /** Makes the page update now, as it does when the user returns to its tab. */
+  static void triggerPoll(Page page) {
+    page.evaluate("document.dispatchEvent(new Event('visibilitychange'))");
   }
 
   static void fillField(Page page, String label, String value) {

@@ -5,11 +5,11 @@ import static dev.legate.testing.web.Chromium.awaitPageLoad;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
 import static dev.legate.testing.web.Chromium.findField;
+import static dev.legate.testing.web.Chromium.findLineNumber;
 import static dev.legate.testing.web.Chromium.followLink;
 import static dev.legate.testing.web.Chromium.submitForm;
 import static java.util.stream.Collectors.joining;
 
-import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -242,10 +242,6 @@ class ReviewPageTest {
     page.locator("#review-menu").click();
     findField(page, "Approve").check();
     submitForm(page, "Publish review");
-  }
-
-  private static Locator findLineNumber(Page page, int newLine) {
-    return page.locator(".number:has(+ [data-new='%d'])".formatted(newLine));
   }
 
   private Page openPage(TestUser user, String path) {

@@ -6,6 +6,7 @@ import static dev.legate.testing.web.Chromium.findButton;
 import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.followLink;
 import static dev.legate.testing.web.Chromium.submitForm;
+import static dev.legate.testing.web.Chromium.triggerPoll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -95,10 +96,8 @@ class ReviewThroughCutTest {
 
     cluster.healLink();
     cluster.awaitConvergence();
-    // Returning to the tab updates the page without a reload.
-    author.evaluate("document.dispatchEvent(new Event('visibilitychange'))");
-    assertThat(author.locator(".banner, .pending")).hasCount(0);
-    author.reload();
+    triggerPoll(author);
+    assertThat(author.locator(".banner:visible, .pending")).hasCount(0);
     submitForm(author, "Merge");
     assertThat(author.locator("#review-state")).hasText("Merged");
 
@@ -118,7 +117,7 @@ class ReviewThroughCutTest {
   private Page openReview() {
     Page page =
         chromium.openPage(cluster.replica(), fixture.author(), fixture.getPath("/branches"));
-    assertThat(page.locator(".banner")).containsText("The link to frankfurt went down");
+    assertThat(page.locator(".banner:visible")).containsText("The link to frankfurt went down");
     assertThat(page.locator("li:has(.pending) .site")).hasText("bangalore");
     followLink(page, "Compare");
     fillField(page, "Reviewers", fixture.reviewer().login());
@@ -128,7 +127,8 @@ class ReviewThroughCutTest {
   }
 
   private static void commentOnFrankfurtReview(Page page) {
-    assertThat(page.locator(".sidebar")).containsText("Changing this review needs frankfurt");
+    assertThat(page.locator(".sidebar .notice:visible"))
+        .containsText("Changing this review needs frankfurt");
     fillField(page, "Add a comment", "Greetings from Bangalore.");
     submitForm(page, "Comment");
     assertThat(page.locator(".comment:has(.pending)")).containsText("Greetings from Bangalore.");
@@ -151,10 +151,16 @@ class ReviewThroughCutTest {
     fillField(page, "Write a comment", "That is too many.");
     findButton(page, "Comment now").click();
     assertThat(page.locator(".thread:has(.pending)")).containsText("That is too many.");
+    page.locator("#review-menu").click();
+    fillField(page, "Summary", "One problem.");
+    submitForm(page, "Publish review");
   }
 
   private static void approveFix(Page page) {
     followLink(page, "Conversation");
+    // A general comment does not count as a review of the new revision.
+    fillField(page, "Add a comment", "I will look again.");
+    submitForm(page, "Comment");
     followLink(page, "See what changed since");
     assertThat(page.locator(".code.deleted")).hasText("return 100");
     assertThat(page.locator(".code.added mark")).hasText("3");

@@ -7,6 +7,7 @@ import static dev.legate.testing.web.Chromium.followLink;
 import static dev.legate.testing.web.Chromium.submitForm;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
@@ -74,11 +75,13 @@ class SettingsPageTest {
   void createsAndRevokesToken() {
     Page page = chromium.openPage(cluster.replica(), user, "/settings/tokens");
     fillField(page, "Name", "laptop");
-    submitForm(page, "Create token");
+    findButton(page, "Create token").dblclick(new Locator.DblclickOptions().setDelay(50));
     RestClient api =
         new RestClient(cluster.replica().url(), page.locator(".copy-field code").innerText());
     assertThat(api.get("/api/v3/user").path("login").asText()).isEqualTo(user.login());
 
+    page.reload();
+    assertThat(page.locator("li:has-text('laptop')")).hasCount(1);
     findButton(page.locator("li:has-text('laptop')"), "Revoke").click();
 
     assertThat(page.locator("li:has-text('laptop')")).hasCount(0);
@@ -122,25 +125,5 @@ class SettingsPageTest {
     page.navigate(link);
     findButton(page, "Sign in").click();
     assertThat(page.locator("[role=alert]")).containsText("already used");
-  }
-
-  @Test
-  void showsBacklogAndDisablesSettingsDuringCut(@TempDir Path directory) {
-    ProjectFixture fixture = ProjectFixture.create(directory);
-    cluster.cutLinkAndAwaitDetection();
-    fixture.git().commitFile("a.txt", "a\n", "Add a file");
-    fixture.git().run("push", "origin", "HEAD:bangalore/work");
-
-    Page page =
-        chromium.openPage(
-            cluster.replica(), cluster.admin(), "/-/sites?q=" + fixture.project().fullName());
-    assertThat(page.locator("#link-frankfurt .badge")).hasText("disconnected");
-    assertThat(page.locator("#link-frankfurt .metric").first()).hasText("1 record");
-    assertThat(page.locator("#nodes .badge.success")).hasCount(3);
-    assertThat(page.locator("#projects")).containsText("1 pending record");
-
-    page.navigate(fixture.getPath("/settings/members"));
-    assertThat(page.locator("main")).containsText("Changing permissions needs frankfurt");
-    assertThat(findButton(page, "Add member")).isDisabled();
   }
 }

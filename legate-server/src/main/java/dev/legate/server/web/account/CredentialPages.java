@@ -10,6 +10,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,7 +58,11 @@ public final class CredentialPages {
     pages.render(
         request,
         "account/tokens",
-        Map.of("tokens", users.listTokens(user, user.id()), "newSecret", newSecret));
+        Map.of(
+            "tokens",
+            Slice.of(request, users.listTokens(user, user.id()).reversed().stream()),
+            "newSecret",
+            newSecret));
   }
 
   private void createToken(RequestContext request) {
@@ -80,7 +85,10 @@ public final class CredentialPages {
 
   private void showKeys(RequestContext request) {
     Principal user = request.principal();
-    pages.render(request, "account/keys", Map.of("keys", users.listSshKeys(user, user.id())));
+    pages.render(
+        request,
+        "account/keys",
+        Map.of("keys", Slice.of(request, users.listSshKeys(user, user.id()).reversed().stream())));
   }
 
   private void addKey(RequestContext request) {

@@ -12,8 +12,9 @@ import dev.legate.server.web.page.Slice;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.Repository;
 
@@ -37,21 +38,49 @@ public final class BranchPages {
   public void registerRoutes(CodeRoutes routes) {
     routes.get("/branches", (request, view, _) -> showRefs(request, view, Constants.R_HEADS));
     routes.get("/tags", (request, view, _) -> showRefs(request, view, Constants.R_TAGS));
+    routes.get("/branch-options", (request, view, _) -> showOptions(request, view));
   }
 
   private void showRefs(RequestContext request, ProjectView view, String prefix) {
-    Predicate<String> query = Form.fromQuery(request).getFilter("q");
-    String defaultRef = Constants.R_HEADS + request.access().project().getDefaultBranch();
-    Stream<RefState> refs =
-        view.refs().list(prefix).stream()
-            .filter(ref -> query.test(ref.getName().substring(prefix.length())))
-            .sorted(
-                Comparator.comparing((RefState ref) -> ref.getName().equals(defaultRef))
-                    .thenComparingLong(RefState::getUpdatedAtMillis)
-                    .reversed());
-    Slice<RefRow> rows = Slice.of(request, refs).map(ref -> createRow(view, ref));
+    Slice<RefRow> rows = findRefs(request, view, prefix).map(ref -> createRow(view, ref));
     pages.render(
         request, "code/branches", Map.of("refs", rows, "tags", prefix.equals(Constants.R_TAGS)));
+  }
+
+  private void showOptions(RequestContext request, ProjectView view) {
+    Slice<String> branches =
+        findRefs(request, view, Constants.R_HEADS)
+            .map(ref -> Repository.shortenRefName(ref.getName()));
+    pages.render(request, "code/branchOptions", Map.of("branches", branches));
+  }
+
+  /** Orders the matches of {@code q}: the exact one, the default branch, then the most recent. */
+  private static Slice<RefState> findRefs(RequestContext request, ProjectView view, String prefix) {
+    Form query = Form.fromQuery(request);
+    Predicate<String> filter = query.getFilter("q");
+    String exactRef = prefix + query.getTrimmed("q");
+    String defaultRef = Constants.R_HEADS + request.access().project().getDefaultBranch();
+    NavigableSet<RefState> best =
+        new TreeSet<>(
+            Comparator.comparing((RefState ref) -> ref.getName().equals(exactRef))
+                .thenComparing(ref -> ref.getName().equals(defaultRef))
+                .thenComparingLong(RefState::getUpdatedAtMillis)
+                .reversed()
+                .thenComparing(RefState::getName));
+    int maxCount = Slice.getOffset(request) + Slice.SIZE + 1;
+    view.refs()
+        .scan(
+            prefix,
+            ref -> {
+              if (filter.test(ref.getName().substring(prefix.length()))) {
+                best.add(ref);
+              }
+              if (best.size() > maxCount) {
+                best.pollLast();
+              }
+              return true;
+            });
+    return Slice.of(request, best.stream());
   }
 
   private static RefRow createRow(ProjectView view, RefState ref) {

@@ -90,10 +90,7 @@ public final class CommitPages {
     String base = request.queryParam("base").orElse(project.getDefaultBranch()).strip();
     String head = Form.fromQuery(request).getTrimmed("head");
     if (head.isEmpty()) {
-      pages.render(
-          request,
-          "code/compare",
-          Map.of("base", base, "head", head, "branches", Location.listMenuBranches(view)));
+      pages.render(request, "code/compare", Map.of("base", base, "head", head));
     } else {
       pages.redirect(request, Urls.toComparison(project, base, head));
     }
@@ -114,7 +111,6 @@ public final class CommitPages {
 
     Map<String, Object> parameters =
         new HashMap<>(Map.of("base", base, "head", head, "comparison", comparison));
-    parameters.put("branches", Location.listMenuBranches(view));
     parameters.put("reviewable", isBranch(view, base) && isBranch(view, head));
     new ReviewView(view)
         .listOpenBySource(head).stream()

@@ -9,16 +9,10 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.web.page.Urls;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.Repository;
 
-/** The revision and the path that a page shows, with the branches that its menu offers. */
-public record Location(
-    Project project, String revision, CommitInfo commit, String path, List<String> branches) {
-  private static final int MAX_MENU_BRANCH_COUNT = 100;
-
+/** The revision and the path that a page shows. */
+public record Location(Project project, String revision, CommitInfo commit, String path) {
   /** Resolves the {@code location} path parameter, which defaults to the default branch. */
   static Location resolve(
       RequestContext request, ProjectView view, Repository repository, BrowseService browse)
@@ -30,20 +24,7 @@ public record Location(
         browse
             .resolveRevisionPath(repository, text)
             .orElseThrow(() -> HttpError.notFound("No branch, tag or commit matches " + text));
-    return new Location(
-        project, found.revision(), found.commit(), found.path(), listMenuBranches(view));
-  }
-
-  static List<String> listMenuBranches(ProjectView view) {
-    List<String> branches = new ArrayList<>();
-    view.refs()
-        .scan(
-            Constants.R_HEADS,
-            ref -> {
-              branches.add(Repository.shortenRefName(ref.getName()));
-              return branches.size() < MAX_MENU_BRANCH_COUNT;
-            });
-    return branches;
+    return new Location(project, found.revision(), found.commit(), found.path());
   }
 
   public String getUrl(String view) {

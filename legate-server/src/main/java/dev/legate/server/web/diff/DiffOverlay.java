@@ -1,8 +1,7 @@
 package dev.legate.server.web.diff;
 
-import gg.jte.Content;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * What a review adds to a diff: rendered threads and the user's viewed marks.
@@ -10,21 +9,24 @@ import java.util.Set;
  * @param viewedUrl the route that stores a viewed mark; empty outside a review
  */
 public record DiffOverlay(
-    Map<String, Map<Position, Content>> annotationsByPath,
+    Set<String> annotatedPaths,
+    Function<String, FileAnnotations> annotationLoader,
     Set<String> viewedPaths,
     String viewedUrl) {
-  public static final DiffOverlay NONE = new DiffOverlay(Map.of(), Set.of(), "");
+  public static final DiffOverlay NONE =
+      new DiffOverlay(Set.of(), _ -> FileAnnotations.NONE, Set.of(), "");
 
   /** A line on one side of a file's diff. */
   public record Position(boolean oldSide, int line) {
     public static final Position WHOLE_FILE = new Position(false, 0);
+
+    /** Returns the ID of the element that holds the threads at this position of {@code path}. */
+    public String formatRegionId(String path) {
+      return FileView.computeId(path) + (oldSide ? "-old-" : "-new-") + line;
+    }
   }
 
   public boolean isReview() {
     return !viewedUrl.isEmpty();
-  }
-
-  Map<Position, Content> getAnnotations(String path) {
-    return annotationsByPath.getOrDefault(path, Map.of());
   }
 }

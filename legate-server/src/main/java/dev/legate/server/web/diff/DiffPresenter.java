@@ -60,8 +60,9 @@ public final class DiffPresenter {
       FileView view =
           eager || file.path().equals(selectedPath)
               ? loadFile(reader, source, file, split)
-              : new FileView(source, file, split, true, List.of());
+              : new FileView(source, file, split, true, List.of(), FileAnnotations.NONE);
       rowCount += view.blocks().stream().mapToInt(DiffPresenter::countWrappedRows).sum();
+      rowCount += (int) (view.annotations().weight() / CHARACTERS_PER_ROW);
       views.add(view);
     }
     return new DiffView(
@@ -98,17 +99,28 @@ public final class DiffPresenter {
             List.of(new Hunk(start, end)),
             split);
     pages.render(
-        request, "diff/blocks", Map.of("file", new FileView(source, file, split, false, blocks)));
+        request,
+        "diff/blocks",
+        Map.of(
+            "file",
+            new FileView(
+                source,
+                file,
+                split,
+                false,
+                blocks,
+                source.overlay().annotationLoader().apply(file.path()))));
   }
 
   private FileView loadFile(ObjectReader reader, DiffSource source, FileDiff file, boolean split)
       throws IOException {
+    FileAnnotations annotations = source.overlay().annotationLoader().apply(file.path());
     if (file.content() != FileDiff.Content.TEXT) {
-      return new FileView(source, file, split, false, List.of());
+      return new FileView(source, file, split, false, List.of(), annotations);
     }
     TextDiff text = diffs.readText(reader, file);
     List<Integer> annotatedRows =
-        source.overlay().getAnnotations(file.path()).keySet().stream()
+        annotations.byPosition().keySet().stream()
             .map(position ->
                 position.oldSide()
                     ? text.findOldRow(position.line())
@@ -116,7 +128,12 @@ public final class DiffPresenter {
             .toList();
     List<Hunk> hunks = text.computeHunks(MAX_CHANGED_ROWS_PER_FILE, annotatedRows);
     return new FileView(
-        source, file, split, false, createBlocks(text, new Hunk(0, text.rowCount()), hunks, split));
+        source,
+        file,
+        split,
+        false,
+        createBlocks(text, new Hunk(0, text.rowCount()), hunks, split),
+        annotations);
   }
 
   /** Covers the rows of {@code extent} with {@code hunks} and the gaps between them. */

@@ -6,16 +6,21 @@ import dev.legate.server.web.diff.DiffOverlay.Position;
 import dev.legate.server.web.page.Urls;
 import gg.jte.Content;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One file of a diff.
  *
- * @param lazy whether the browser loads the body later, in which case there are no blocks
+ * @param lazy whether the browser loads the body later, in which case there are no blocks and no
+ *     annotations
  */
 public record FileView(
-    DiffSource source, FileDiff diff, boolean split, boolean lazy, List<DiffBlock> blocks) {
+    DiffSource source,
+    FileDiff diff,
+    boolean split,
+    boolean lazy,
+    List<DiffBlock> blocks,
+    FileAnnotations annotations) {
   /** Returns the element ID of a file, which is the same in every diff. */
   public static String computeId(String path) {
     return "file-" + Hashing.farmHashFingerprint64().hashUnencodedChars(path);
@@ -26,7 +31,9 @@ public record FileView(
   }
 
   public String fragmentUrl() {
-    return Urls.addParameter(source.fileUrl(), "path", diff.path());
+    return Urls.addParameter(source.fileUrl(), "path", diff.path())
+        + "&page="
+        + annotations.page().number();
   }
 
   public String pageUrl() {
@@ -38,18 +45,18 @@ public record FileView(
   }
 
   public boolean hasAnnotations() {
-    return !getAnnotations().isEmpty();
+    return source.overlay().annotatedPaths().contains(diff.path());
   }
 
   public @Nullable Content findFileAnnotation() {
-    return getAnnotations().get(Position.WHOLE_FILE);
+    return annotations.byPosition().get(Position.WHOLE_FILE);
   }
 
   public @Nullable Content findLineAnnotation(boolean oldSide, int line) {
-    return line == 0 ? null : getAnnotations().get(new Position(oldSide, line));
+    return line == 0 ? null : annotations.byPosition().get(new Position(oldSide, line));
   }
 
-  private Map<Position, Content> getAnnotations() {
-    return source.overlay().getAnnotations(diff.path());
+  public String formatRegionId(boolean oldSide, int line) {
+    return new Position(oldSide, line).formatRegionId(diff.path());
   }
 }

@@ -7,6 +7,9 @@ import dev.legate.server.http.RequestContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The fields of a submitted form or of a query string. An absent field reads as empty. */
@@ -14,17 +17,33 @@ public final class Form {
   private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
   private final Map<String, List<String>> fields;
+  private final Set<String> unchangedNames;
 
-  private Form(Map<String, List<String>> fields) {
+  private Form(Map<String, List<String>> fields, Set<String> unchangedNames) {
+    this.unchangedNames = unchangedNames;
     this.fields = fields;
   }
 
   public static Form fromBody(RequestContext request) {
-    return new Form(request.readFormFields());
+    return new Form(request.readFormFields(), Set.of());
   }
 
   public static Form fromQuery(RequestContext request) {
-    return new Form(request.http().queryParamMap());
+    return new Form(request.http().queryParamMap(), Set.of());
+  }
+
+  Form markUnchanged(Set<String> names) {
+    return new Form(fields, names);
+  }
+
+  /** Returns true unless {@link FormValues} found that the user left the field as it was. */
+  public boolean isChanged(String name) {
+    return !unchangedNames.contains(name);
+  }
+
+  /** Reads a changed field with {@code getter}. */
+  public <T> Optional<T> findChange(String name, Function<String, T> getter) {
+    return isChanged(name) ? Optional.of(getter.apply(name)) : Optional.empty();
   }
 
   /** Returns whether the field was sent, as a checked checkbox or the pressed button is. */

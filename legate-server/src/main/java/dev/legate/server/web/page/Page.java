@@ -81,8 +81,9 @@ public final class Page {
     return federation.isConnected(site);
   }
 
-  /** Returns whether users, projects and permissions can change now. */
-  public boolean isPrimaryReachable() {
-    return isReachable(primary());
+  /** Returns the names of the unreachable sites, separated by spaces. */
+  public String formatUnreachableSites() {
+    return String.join(
+        " ", federation.sites().stream().filter(site -> !isReachable(site)).toList());
   }
 }

@@ -39,7 +39,8 @@ public final class StaticAssets {
           "js/highlight.js",
           "js/live.js",
           "js/main.js",
-          "js/shortcuts.js");
+          "js/shortcuts.js",
+          "js/unsent.js");
   private static final String HIGHLIGHTER_DIRECTORY =
       "/META-INF/resources/webjars/highlightjs/11.11.1/";
   private static final Pattern HIGHLIGHTER_NAME =

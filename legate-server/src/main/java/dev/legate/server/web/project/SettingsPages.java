@@ -16,10 +16,14 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.FormValues;
+import dev.legate.server.web.page.Formats;
 import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A project's general settings, members and branch protection. */
 public final class SettingsPages {
@@ -48,7 +52,8 @@ public final class SettingsPages {
     routes.get(PATH + "/members", RULE, this::showMembers);
     routes.post(PATH + "/members", RULE, this::setPermission);
     routes.get(PATH + "/protection", RULE, this::showRules);
-    routes.post(PATH + "/protection", RULE, this::putRule);
+    routes.post(PATH + "/protection", RULE, this::addRule);
+    routes.post(PATH + "/protection/update", RULE, this::updateRule);
     routes.post(PATH + "/protection/delete", RULE, this::deleteRule);
   }
 
@@ -56,14 +61,34 @@ public final class SettingsPages {
     return Urls.toProject(request.access().project()) + "/settings" + suffix;
   }
 
+  public static FormValues toFormValues(Project project) {
+    return new FormValues()
+        .add("name", project.getName())
+        .add("description", project.getDescription())
+        .add("default_branch", project.getDefaultBranch())
+        .add("visibility", Formats.formatConstant(project.getVisibility()));
+  }
+
+  public static FormValues toFormValues(Permission permission) {
+    return new FormValues().add("permission", permission);
+  }
+
+  public static FormValues toFormValues(ProtectionRule rule) {
+    return new FormValues()
+        .add("required_approvals", rule.getRequiredApprovals())
+        .addCheckbox("require_code_owners", rule.getRequireCodeOwners())
+        .addCheckbox("allow_contributor_approvals", rule.getAllowContributorApprovals())
+        .add("required_statuses", String.join("\n", rule.getRequiredStatusesList()));
+  }
+
   private void updateProject(RequestContext request) {
-    Form form = Form.fromBody(request);
-    UpdateProject.Builder update =
-        UpdateProject.newBuilder()
-            .setName(form.getTrimmed("name"))
-            .setDescription(form.getTrimmed("description"))
-            .setDefaultBranch(form.getTrimmed("default_branch"))
-            .setVisibility(form.getChoice("visibility", ProjectPages.VISIBILITIES));
+    Form form = toFormValues(request.access().project()).readChanges(request);
+    UpdateProject.Builder update = UpdateProject.newBuilder();
+    form.findChange("name", form::getTrimmed).ifPresent(update::setName);
+    form.findChange("description", form::getTrimmed).ifPresent(update::setDescription);
+    form.findChange("default_branch", form::getTrimmed).ifPresent(update::setDefaultBranch);
+    form.findChange("visibility", name -> form.getChoice(name, ProjectPages.VISIBILITIES))
+        .ifPresent(update::setVisibility);
     Project updated = projects.updateProject(request.access(), update, request.requestId());
     pages.redirect(request, Urls.toProject(updated) + "/settings");
   }
@@ -88,7 +113,11 @@ public final class SettingsPages {
     pages.render(
         request,
         "project/members",
-        Map.of("owner", owner, "members", projects.listMembers(request.access())));
+        Map.of(
+            "owner",
+            owner,
+            "members",
+            Slice.of(request, projects.listMembers(request.access()).stream())));
   }
 
   private void setPermission(RequestContext request) {
@@ -104,7 +133,19 @@ public final class SettingsPages {
             ? Permission.NONE
             : form.getChoice(
                 "permission", List.of(Permission.READ, Permission.WRITE, Permission.ADMIN));
-    projects.setPermission(request.access(), granteeId, permission, request.requestId());
+    Permission stored =
+        projects.listMembers(request.access()).stream()
+            .filter(member -> member.id() == granteeId)
+            .map(ProjectService.Member::permission)
+            .findFirst()
+            .orElse(Permission.NONE);
+    if (form.has("add") && stored != Permission.NONE && stored != permission) {
+      throw HttpError.invalid(
+          "%s already has the permission %s. Change it in the list.".formatted(name, stored));
+    }
+    if (form.has("remove") || toFormValues(stored).readChanges(request).isChanged("permission")) {
+      projects.setPermission(request.access(), granteeId, permission, request.requestId());
+    }
     pages.redirect(request, getSettingsUrl(request, "/members"));
   }
 
@@ -116,16 +157,36 @@ public final class SettingsPages {
     pages.render(request, "project/protection", Map.of("rules", rules));
   }
 
-  private void putRule(RequestContext request) {
+  private void addRule(RequestContext request) {
     Form form = Form.fromBody(request);
-    ProtectionRule rule =
-        ProtectionRule.newBuilder()
-            .setPattern(form.getTrimmed("pattern"))
-            .setRequiredApprovals(form.getInt("required_approvals"))
-            .setRequireCodeOwners(form.has("require_code_owners"))
-            .setAllowContributorApprovals(form.has("allow_contributor_approvals"))
-            .addAllRequiredStatuses(form.getLines("required_statuses"))
-            .build();
+    Optional<ProtectionRule> stored = protection.findRule(request.access(), form.get("pattern"));
+    String pattern = stored.map(ProtectionRule::getPattern).orElse(form.get("pattern"));
+    ProtectionRule rule = applyChanges(form, ProtectionRule.newBuilder().setPattern(pattern));
+    if (stored.isPresent() && !stored.get().equals(rule)) {
+      throw HttpError.invalid("The pattern " + pattern + " already has a rule. Edit that one.");
+    }
+    putRule(request, rule);
+  }
+
+  private void updateRule(RequestContext request) {
+    ProtectionRule stored =
+        protection
+            .findRule(request.access(), Form.fromBody(request).get("pattern"))
+            .orElseThrow(() -> HttpError.notFound("This rule has been deleted."));
+    putRule(request, applyChanges(toFormValues(stored).readChanges(request), stored.toBuilder()));
+  }
+
+  private static ProtectionRule applyChanges(Form form, ProtectionRule.Builder rule) {
+    form.findChange("required_approvals", form::getInt).ifPresent(rule::setRequiredApprovals);
+    form.findChange("require_code_owners", form::has).ifPresent(rule::setRequireCodeOwners);
+    form.findChange("allow_contributor_approvals", form::has)
+        .ifPresent(rule::setAllowContributorApprovals);
+    form.findChange("required_statuses", form::getLines)
+        .ifPresent(contexts -> rule.clearRequiredStatuses().addAllRequiredStatuses(contexts));
+    return rule.build();
+  }
+
+  private void putRule(RequestContext request, ProtectionRule rule) {
     protection.putRule(request.access(), rule, request.requestId());
     pages.redirect(request, getSettingsUrl(request, "/protection"));
   }

@@ -6,6 +6,7 @@ import static dev.legate.server.web.project.SettingsPages.getSettingsUrl;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import dev.legate.server.webhook.WebhookService;
@@ -54,7 +55,7 @@ public final class WebhookPages {
     Webhook hook =
         webhooks.createHook(
             Target.of(request.access()),
-            parseSettings(request),
+            parseSettings(Form.fromBody(request)),
             request.baseUrl(),
             request.sshBaseUrl(),
             request.requestId());
@@ -62,11 +63,12 @@ public final class WebhookPages {
   }
 
   private void updateHook(RequestContext request) {
+    Webhook stored = webhooks.getHook(Target.of(request.access()), getHookId(request));
     Webhook hook =
         webhooks.updateHook(
             Target.of(request.access()),
             getHookId(request),
-            parseSettings(request),
+            parseSettings(toFormValues(stored).readChanges(request)),
             request.requestId());
     redirectToHook(request, hook.getId());
   }
@@ -98,13 +100,20 @@ public final class WebhookPages {
     return request.pathParamAsInt("hook");
   }
 
-  private static Settings parseSettings(RequestContext request) {
-    Form form = Form.fromBody(request);
+  public static FormValues toFormValues(Webhook hook) {
+    return new FormValues()
+        .add("url", hook.getUrl())
+        .add("form_encoded", hook.getFormEncoded())
+        .addAll("event", hook.getEventsList())
+        .addCheckbox("active", hook.getActive());
+  }
+
+  private static Settings parseSettings(Form form) {
     return new Settings(
-        form.getTrimmed("url"),
+        form.findChange("url", form::getTrimmed).orElse(null),
         form.get("secret").isEmpty() ? null : form.get("secret"),
-        form.getBoolean("form_encoded"),
-        form.getAll("event"),
-        form.has("active"));
+        form.findChange("form_encoded", form::getBoolean).orElse(null),
+        form.findChange("event", form::getAll).orElse(null),
+        form.findChange("active", form::has).orElse(null));
   }
 }

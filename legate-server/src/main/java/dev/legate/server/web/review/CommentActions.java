@@ -5,6 +5,7 @@ import static dev.legate.server.web.review.ReviewContext.getNumber;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.Permission;
@@ -16,12 +17,14 @@ import dev.legate.server.review.DraftService;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.web.markdown.Markdown;
 import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Urls;
 import gg.jte.Content;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The forms that write comments, drafts and votes. */
 public final class CommentActions {
@@ -50,12 +53,12 @@ public final class CommentActions {
   public void registerRoutes(Routes routes) {
     ActionRoutes actions = new ActionRoutes(routes, pages);
     actions.post("/comments", this::addGeneralComment);
-    actions.post("/comments/{id}", this::editComment);
+    actions.post("/comments/{id}", ReviewContext.createHandler(store, this::editComment));
     actions.post("/comments/{id}/delete", this::deleteComment);
     actions.post("/threads", ReviewContext.createHandler(store, this::startThread));
     actions.post("/threads/{id}", this::addReply);
     actions.post("/threads/{id}/resolve", this::resolveThread);
-    actions.post("/drafts/{id}", this::editDraft);
+    actions.post("/drafts/{id}", ReviewContext.createHandler(store, this::editDraft));
     actions.post("/drafts/{id}/delete", this::deleteDraft);
     actions.post(
         "/drafts/discard",
@@ -130,12 +133,19 @@ public final class CommentActions {
         request.requestId());
   }
 
-  private void editComment(RequestContext request) {
-    comments.editComment(
-        request.access(),
-        request.pathParamAsLong("id"),
-        Form.fromBody(request).getText("body"),
-        request.requestId());
+  public static FormValues toFormValues(String body) {
+    return new FormValues().add("body", body);
+  }
+
+  private static Optional<String> findEditedBody(RequestContext request, String storedBody) {
+    Form form = toFormValues(storedBody).readChanges(request);
+    return form.findChange("body", form::getText);
+  }
+
+  private void editComment(RequestContext request, ReviewContext context) {
+    long id = request.pathParamAsLong("id");
+    findEditedBody(request, context.reviews().getComment(id).getBody())
+        .ifPresent(body -> comments.editComment(request.access(), id, body, request.requestId()));
   }
 
   private void deleteComment(RequestContext request) {
@@ -152,13 +162,12 @@ public final class CommentActions {
         request.requestId());
   }
 
-  private void editDraft(RequestContext request) {
-    drafts.editComment(
-        request.access(),
-        getNumber(request),
-        request.pathParamAsLong("id"),
-        Form.fromBody(request).getText("body"),
-        request.requestId());
+  private void editDraft(RequestContext request, ReviewContext context) {
+    long id = request.pathParamAsLong("id");
+    ReviewDraft draft = context.draft();
+    findEditedBody(request, draft.getComments(DraftService.findIndex(draft, id)).getBody())
+        .ifPresent(body ->
+            drafts.editComment(request.access(), context.number(), id, body, request.requestId()));
   }
 
   private void deleteDraft(RequestContext request) {

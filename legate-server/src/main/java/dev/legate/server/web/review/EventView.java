@@ -5,6 +5,16 @@ import dev.legate.server.web.page.Formats;
 
 /** An event as a sentence that follows the actor's name: the mark's text, then {@code subject}. */
 public record EventView(ReviewEvent event, Mark mark, String subject) implements TimelineItem {
+  @Override
+  public String regionId() {
+    return "";
+  }
+
+  @Override
+  public long computeWeight() {
+    return MARKUP_WEIGHT / 2L + subject.length();
+  }
+
   static EventView of(ReviewEvent event) {
     Mark mark =
         switch (event.getKind()) {

@@ -3,9 +3,9 @@ package dev.legate.server.web.review;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import com.google.common.collect.Tables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
@@ -15,13 +15,17 @@ import dev.legate.server.web.diff.DiffOverlay.Position;
 import dev.legate.server.web.diff.DiffPresenter;
 import dev.legate.server.web.diff.DiffSource;
 import dev.legate.server.web.diff.DiffView;
+import dev.legate.server.web.diff.FileAnnotations;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
-import gg.jte.Content;
+import dev.legate.server.web.page.Slice;
+import dev.legate.server.web.page.Urls;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The diff of a revision, or between two, with its threads and viewed marks. */
 public final class FilePages {
@@ -81,35 +85,58 @@ public final class FilePages {
       throws IOException {
     TreeDiff diff = diffs.getDiff(context, selection);
     String query = "?" + selection.formatQuery();
+    Map<String, List<ThreadView>> threadsByPath =
+        threads.loadThreadsByPath(context, selection.to());
     return new DiffSource(
         diff,
         diffs.getCommits(context, selection),
         context.url() + "/files" + query,
         context.url() + "/file-diff" + query,
         new DiffOverlay(
-            createAnnotations(request, context, selection),
+            threadsByPath.keySet(),
+            path ->
+                createAnnotations(
+                    request, context, selection, path, threadsByPath.getOrDefault(path, List.of())),
             viewedFiles.listViewedPaths(context, diff),
             context.url() + "/viewed" + query));
   }
 
-  private Map<String, Map<Position, Content>> createAnnotations(
-      RequestContext request, ReviewContext context, RevisionSelection selection)
-      throws IOException {
-    Table<String, Position, List<ThreadView>> groups = HashBasedTable.create();
-    for (ThreadView thread : threads.loadThreads(context, selection.to())) {
-      threads
-          .findPosition(context, thread, selection)
-          .ifPresent(position ->
-              groups
-                  .row(thread.location().path())
-                  .computeIfAbsent(position, _ -> new ArrayList<>())
-                  .add(thread));
-    }
-    return Tables.transformValues(
-            groups,
+  /**
+   * Renders one page of a file's threads. The parameter {@code page} applies to the file that
+   * {@code path} selects, and {@code region} restricts the threads to those of one line.
+   */
+  private FileAnnotations createAnnotations(
+      RequestContext request,
+      ReviewContext context,
+      RevisionSelection selection,
+      String path,
+      List<ThreadView> fileThreads) {
+    Function<ThreadView, Optional<Position>> locator =
+        thread -> threads.findPosition(context, thread, selection);
+    Form query = Form.fromQuery(request);
+    Predicate<Position> inRegion =
+        position -> position.formatRegionId(path).equals(query.get("region"));
+    Slice<ThreadView> page =
+        TimelinePages.of(
+                fileThreads.stream()
+                    .filter(thread ->
+                        !query.has("region") || locator.apply(thread).filter(inRegion).isPresent())
+                    .toList())
+            .getPage(
+                query.get("path").equals(path) ? request.page().number() : 1,
+                Urls.addParameter(
+                    context.getFilesUrl(selection.from(), selection.to()), "path", path));
+    ListMultimap<Position, ThreadView> groups = ArrayListMultimap.create();
+    page.items()
+        .forEach(
+            thread -> locator.apply(thread).ifPresent(position -> groups.put(position, thread)));
+    return new FileAnnotations(
+        Maps.transformValues(
+            groups.asMap(),
             group ->
                 pages.createContent(
-                    request, "review/threads", Map.of("context", context, "threads", group)))
-        .rowMap();
+                    request, "review/threads", Map.of("context", context, "threads", group))),
+        page,
+        page.items().stream().mapToLong(ThreadView::computeWeight).sum());
   }
 }

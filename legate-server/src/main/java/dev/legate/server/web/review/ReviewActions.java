@@ -11,9 +11,12 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.review.ReviewService;
+import dev.legate.server.review.ReviewServices;
+import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.SuggestionService;
 import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Urls;
 import java.util.List;
@@ -23,21 +26,18 @@ public final class ReviewActions {
   private static final List<MergeMethod> MERGE_METHODS =
       List.of(MergeMethod.MERGE, MergeMethod.SQUASH, MergeMethod.REBASE);
 
+  private final ReviewStore store;
   private final ReviewService reviews;
   private final ReviewUsers users;
   private final SuggestionService suggestions;
   private final MergeService merges;
   private final PageRenderer pages;
 
-  public ReviewActions(
-      ReviewService reviews,
-      ReviewUsers users,
-      SuggestionService suggestions,
-      MergeService merges,
-      PageRenderer pages) {
-    this.reviews = reviews;
-    this.users = users;
-    this.suggestions = suggestions;
+  public ReviewActions(ReviewServices services, MergeService merges, PageRenderer pages) {
+    this.store = services.store();
+    this.reviews = services.reviews();
+    this.users = services.users();
+    this.suggestions = services.suggestions();
     this.merges = merges;
     this.pages = pages;
   }
@@ -71,19 +71,28 @@ public final class ReviewActions {
             merges.cancelAutoMerge(request.access(), getNumber(request), request.requestId()));
   }
 
+  public static FormValues toFormValues(Review review) {
+    return new FormValues()
+        .add("title", review.getTitle())
+        .add("description", review.getDescription())
+        .add("target", review.getTargetBranch());
+  }
+
   private void createReview(RequestContext request) {
     Review review =
         reviews.createReview(
             request.access(),
             Form.fromBody(request).get("source"),
-            parseEdit(request),
+            parseEdit(request, Form.fromBody(request)),
             request.requestId());
     pages.redirect(request, Urls.toReview(request.access().project(), review.getNumber()));
   }
 
   private void editReview(RequestContext request) {
+    Form form =
+        toFormValues(store.getReview(request.access(), getNumber(request))).readChanges(request);
     reviews.editReview(
-        request.access(), getNumber(request), parseEdit(request), request.requestId());
+        request.access(), getNumber(request), parseEdit(request, form), request.requestId());
   }
 
   private void setAttention(RequestContext request) {
@@ -120,8 +129,7 @@ public final class ReviewActions {
   }
 
   /** Each form sends only the fields that it changes. */
-  private ReviewEdit parseEdit(RequestContext request) {
-    Form form = Form.fromBody(request);
+  private ReviewEdit parseEdit(RequestContext request, Form form) {
     ReviewEdit.Builder edit =
         ReviewEdit.newBuilder()
             .addAllAddedLabels(form.getList("add_labels"))
@@ -133,9 +141,9 @@ public final class ReviewActions {
     form.getAll("remove_reviewer")
         .forEach(login -> edit.addRemovedReviewers(users.requireUser(login)));
     if (form.has("title")) {
-      edit.setTitle(form.getTrimmed("title"))
-          .setDescription(form.getText("description"))
-          .setTargetBranch(form.getTrimmed("target"));
+      form.findChange("title", form::getTrimmed).ifPresent(edit::setTitle);
+      form.findChange("description", form::getText).ifPresent(edit::setDescription);
+      form.findChange("target", form::getTrimmed).ifPresent(edit::setTargetBranch);
     }
     if (form.has("draft")) {
       edit.setDraft(form.getBoolean("draft"));

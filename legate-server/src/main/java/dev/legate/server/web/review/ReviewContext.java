@@ -72,6 +72,15 @@ public record ReviewContext(
     return url() + "/files?" + new RevisionSelection(from, to).formatQuery();
   }
 
+  public String getThreadUrl(ThreadView thread) {
+    return url() + "/threads/" + thread.id();
+  }
+
+  /** Returns the source of the parts that every tab of the review keeps current. */
+  public String getUpdatesUrl() {
+    return url() + "/updates?version=" + review.getVersion();
+  }
+
   public boolean isFinal(WriteStamp stamp) {
     return snapshot.project().isFinal(stamp.getSite(), stamp.getSequence());
   }

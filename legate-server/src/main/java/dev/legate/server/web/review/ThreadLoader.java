@@ -19,16 +19,18 @@ import dev.legate.server.web.diff.DiffOverlay.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectReader;
 
 /** Joins a review's threads with the user's drafts, and locates them in a revision. */
 public final class ThreadLoader {
   private static final int CONTEXT_ROW_COUNT = 2;
   private static final int MAX_ROW_COUNT = 1000;
-  private static final int MAX_CHARACTER_COUNT = 50_000;
 
   private final CommentAnchors anchors;
   private final RevisionRanges ranges;
@@ -41,7 +43,7 @@ public final class ThreadLoader {
   }
 
   /** Returns the published threads, oldest first, and then those that are only drafts. */
-  List<ThreadView> loadThreads(ReviewContext context, int revision) throws IOException {
+  List<ThreadView> loadThreads(ReviewContext context, int revision) {
     ListMultimap<Long, NewComment> draftsByThread = LinkedListMultimap.create();
     for (NewComment draft : context.draft().getCommentsList()) {
       draftsByThread.put(
@@ -58,7 +60,7 @@ public final class ThreadLoader {
               thread.comments(),
               draftsByThread.removeAll(thread.id()),
               thread.isResolved(),
-              locateAnchor(context, anchor, revision),
+              Suppliers.memoize(() -> locateAnchor(context, anchor, revision)),
               Suppliers.memoize(() -> readLines(context, anchor))));
     }
     for (NewComment draft : draftsByThread.values()) {
@@ -70,7 +72,7 @@ public final class ThreadLoader {
               List.of(),
               List.of(draft),
               false,
-              locateAnchor(context, anchor, revision),
+              Suppliers.memoize(() -> locateAnchor(context, anchor, revision)),
               Suppliers.memoize(() -> readLines(context, anchor))));
     }
     return threads;
@@ -81,7 +83,7 @@ public final class ThreadLoader {
    * lines were changed stays beside them on the old side, and the base's threads have no position.
    */
   Optional<Position> findPosition(
-      ReviewContext context, ThreadView thread, RevisionSelection selection) throws IOException {
+      ReviewContext context, ThreadView thread, RevisionSelection selection) {
     ThreadLocation location = thread.location();
     boolean onBase = location.side() == CommentAnchor.Side.OLD;
     if (location.line() == 0) {
@@ -98,13 +100,27 @@ public final class ThreadLoader {
     return Optional.of(new Position(oldSide, oldSide ? oldLocation.line() : location.line()));
   }
 
-  private ThreadLocation locateAnchor(ReviewContext context, CommentAnchor anchor, int revision)
-      throws IOException {
-    return anchors.locateAnchor(
-        context.snapshot(),
-        context.review(),
-        anchor,
-        context.reviews().getRevision(context.review(), revision));
+  /** Groups threads by the path of their file in {@code revision}, without locating their lines. */
+  Map<String, List<ThreadView>> loadThreadsByPath(ReviewContext context, int revision) {
+    Map<CommentAnchor, String> paths = new HashMap<>();
+    return loadThreads(context, revision).stream()
+        .collect(
+            Collectors.groupingBy(thread ->
+                paths.computeIfAbsent(
+                    thread.anchor().toBuilder().clearStartLine().clearLine().build(),
+                    file -> locateAnchor(context, file, revision).path())));
+  }
+
+  private ThreadLocation locateAnchor(ReviewContext context, CommentAnchor anchor, int revision) {
+    try {
+      return anchors.locateAnchor(
+          context.snapshot(),
+          context.review(),
+          anchor,
+          context.reviews().getRevision(context.review(), revision));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private List<DiffLine> readLines(ReviewContext context, CommentAnchor anchor) {
@@ -124,20 +140,20 @@ public final class ThreadLoader {
       return readRowsWithinLimits(
           text,
           toRow.applyAsInt(anchor.getStartLine()) - CONTEXT_ROW_COUNT,
-          toRow.applyAsInt(anchor.getLine()) + 1);
+          toRow.applyAsInt(anchor.getLine()) + 1,
+          ThreadView.getMaxQuotedLength(anchor));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Returns nothing for a huge range, because a conversation holds the rows of all its threads. */
-  private static List<DiffLine> readRowsWithinLimits(TextDiff text, int startRow, int endRow) {
+  private static List<DiffLine> readRowsWithinLimits(
+      TextDiff text, int startRow, int endRow, long maxLength) {
     if (endRow - startRow > MAX_ROW_COUNT) {
       return List.of();
     }
     List<DiffLine> rows = text.readRows(startRow, endRow);
-    return rows.stream().mapToInt(row -> row.text().length()).sum() > MAX_CHARACTER_COUNT
-        ? List.of()
-        : rows;
+    return rows.stream().mapToInt(row -> row.text().length()).sum() > maxLength ? List.of() : rows;
   }
 }

@@ -8,12 +8,14 @@ import dev.legate.server.review.CommentMarkup;
 import dev.legate.server.review.ThreadLocation;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * An inline thread with the user's unpublished replies.
  *
  * @param id 0 if the thread's only comment is a draft
- * @param location where the thread is in the displayed revision
+ * @param comments headers
+ * @param locator supplies where the thread is in the displayed revision
  * @param lines supplies the commented rows of the anchor's revision, after two rows of context
  */
 public record ThreadView(
@@ -22,10 +24,54 @@ public record ThreadView(
     List<Comment> comments,
     List<NewComment> drafts,
     boolean resolved,
-    ThreadLocation location,
+    Supplier<ThreadLocation> locator,
     Supplier<List<DiffLine>> lines)
     implements TimelineItem {
   private static final int MAX_EXCERPT_LINE_COUNT = 10;
+  private static final int MAX_PREVIEW_WEIGHT = TimelinePages.MAX_WEIGHT / 4;
+  private static final int MAX_RANGE_WEIGHT = 50_000;
+  private static final int LINE_WEIGHT = 200;
+
+  /** Returns the most characters that a page quotes from the lines of {@code anchor}. */
+  static long getMaxQuotedLength(CommentAnchor anchor) {
+    return 2L * MARKUP_WEIGHT + weighRange(anchor);
+  }
+
+  private static long weighRange(CommentAnchor anchor) {
+    return Math.min(
+        MAX_RANGE_WEIGHT, (long) LINE_WEIGHT * (anchor.getLine() - anchor.getStartLine()));
+  }
+
+  @Override
+  public String regionId() {
+    return "region-" + elementId();
+  }
+
+  @Override
+  public long computeWeight() {
+    return MARKUP_WEIGHT
+        + listPreview().stream().mapToLong(comment -> weighText(comment.getBodyLength())).sum()
+        + drafts.stream().mapToLong(draft -> weighText(draft.getBody().length())).sum();
+  }
+
+  /** Any comment may be a suggestion, which quotes the whole range. */
+  private long weighText(int length) {
+    return MARKUP_WEIGHT + weighRange(anchor) + length;
+  }
+
+  TimelinePages<Comment> paginateComments(long maxWeight) {
+    return new TimelinePages<>(comments, maxWeight, comment -> weighText(comment.getBodyLength()));
+  }
+
+  /** Returns what a list of threads shows: the first comment, and as many of the last as fit. */
+  public List<Comment> listPreview() {
+    List<Comment> newest = paginateComments(MAX_PREVIEW_WEIGHT).getPage(1, "").items();
+    return Stream.concat(comments.stream().limit(1), newest.stream()).distinct().toList();
+  }
+
+  public ThreadLocation location() {
+    return locator.get();
+  }
 
   public String elementId() {
     return id == 0 ? "draft-thread-" + drafts.getFirst().getDraftId() : "thread-" + id;

@@ -12,8 +12,27 @@ import java.util.stream.Stream;
 
 /** An entry of a review's conversation. */
 public sealed interface TimelineItem permits TimelineItem.Message, EventView, ThreadView {
-  /** A general comment, or the summary of a batch with its vote. */
-  record Message(Comment comment) implements TimelineItem {}
+  /** The characters of HTML around the text of a comment or a thread. */
+  int MARKUP_WEIGHT = 2000;
+
+  /** Returns the ID of the region that this item's forms refresh, or "" if it has no forms. */
+  String regionId();
+
+  /** Estimates the characters of HTML that this item adds to a page, without loading its text. */
+  long computeWeight();
+
+  /** The header of a general comment, or of the summary of a batch with its vote. */
+  record Message(Comment comment) implements TimelineItem {
+    @Override
+    public String regionId() {
+      return "region-" + comment.getId();
+    }
+
+    @Override
+    public long computeWeight() {
+      return MARKUP_WEIGHT + (long) comment.getBodyLength();
+    }
+  }
 
   /** Returns the conversation in the order that all sites share, with draft threads at its end. */
   static List<TimelineItem> mergeItems(
