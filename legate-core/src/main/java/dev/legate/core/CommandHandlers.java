@@ -36,6 +36,8 @@ final class CommandHandlers {
         CatalogStateMachine.handle(context, command.getCatalog());
       }
       case PROTECT -> Protection.protect(requireOpen(context), command.getProtect());
+      case PROTECT_DEFAULT_BRANCH ->
+          Protection.protectDefaultBranch(requireOpen(context), command.getProtectDefaultBranch());
       case UNPROTECT_PATTERN ->
           Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
       case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));

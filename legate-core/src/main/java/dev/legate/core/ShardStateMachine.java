@@ -3,6 +3,7 @@ package dev.legate.core;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Leases;
@@ -48,7 +49,10 @@ public final class ShardStateMachine {
 
   /** Evaluates {@code command} and adds all of its mutations to {@code buffer}, or none. */
   public Outcome apply(WriteBuffer buffer, Command command) {
-    WriteBuffer transaction = new WriteBuffer(buffer);
+    // Other commands must not be refused, and bound their own work.
+    boolean limited =
+        command.hasPush() || command.hasReview() || command.hasCatalog() || command.hasProtect();
+    WriteBuffer transaction = new WriteBuffer(limited ? new LimitedReader(buffer) : buffer);
     try {
       Outcome outcome = endReviewLoans(transaction, command, evaluate(transaction, command));
       transaction.writeTo(buffer);

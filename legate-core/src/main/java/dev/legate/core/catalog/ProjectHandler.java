@@ -17,6 +17,9 @@ import java.util.Optional;
 final class ProjectHandler {
   private static final int MAX_TOPIC_COUNT = 20;
 
+  /** Bounds the index rows that each change of the project rewrites. */
+  private static final int MAX_GRANT_COUNT = 5000;
+
   private final CatalogTransaction transaction;
   private final CatalogView catalog;
 
@@ -90,7 +93,15 @@ final class ProjectHandler {
           Code.INVALID,
           "team %s does not belong to %s".formatted(team.get().getSlug(), project.getOwnerLogin()));
     }
-    if (catalog.getGrantedRole(project.getId(), grant.getGranteeId()) != grant.getRole()) {
+    Grant.Role previousRole = catalog.getGrantedRole(project.getId(), grant.getGranteeId());
+    if (previousRole != grant.getRole()) {
+      if (previousRole == Grant.Role.NONE
+          && catalog.listGrantsInProject(project.getId()).size() >= MAX_GRANT_COUNT) {
+        throw new RefusedException(
+            Code.INVALID,
+            "a project has at most %d collaborators and teams; add the user to a team"
+                .formatted(MAX_GRANT_COUNT));
+      }
       transaction.put(
           CatalogChange.newBuilder()
               .setGrant(grant)

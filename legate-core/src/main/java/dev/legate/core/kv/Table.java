@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
@@ -75,6 +76,13 @@ public final class Table<V> {
 
   byte[] encodeKey(long projectId, Key key) {
     return encodeKey(projectId, id, key);
+  }
+
+  /** Returns the number with which {@code shardKey} starts, if it is a key of this table. */
+  public OptionalLong findLeadingNumber(byte[] shardKey) {
+    return shardKey[Long.BYTES] == (byte) id
+        ? OptionalLong.of(ByteBuffer.wrap(shardKey).getLong(Long.BYTES + 1))
+        : OptionalLong.empty();
   }
 
   byte[] encodeValue(V value) {

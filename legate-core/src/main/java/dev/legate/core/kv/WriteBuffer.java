@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe, and a scan's visitor must not write to the buffer.
  */
 public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
+  private static final int MAX_DELETED_ROW_COUNT = 50_000;
+  private static final int MAX_DELETED_BYTES = 64 << 20;
+
   private final KeyValueReader base;
 
   /** An empty value is a deletion. */
@@ -50,11 +56,28 @@ public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
     mutations.put(key, Optional.empty());
   }
 
-  /** Deletes the first {@code limit} keys in [{@code startKey}, {@code endKey}). */
-  public void deleteRange(byte[] startKey, byte[] endKey, int limit) {
+  /**
+   * Deletes a bounded number of the first keys in [{@code startKey}, {@code endKey}).
+   *
+   * @return whether the range is now empty
+   */
+  @CanIgnoreReturnValue
+  public boolean deleteRangeStart(byte[] startKey, byte[] endKey) {
     List<byte[]> keys = new ArrayList<>();
-    scan(startKey, endKey, ScanOrder.ASCENDING, (key, _) -> keys.add(key) && keys.size() < limit);
+    AtomicLong byteCount = new AtomicLong();
+    BooleanSupplier withinLimits =
+        () -> keys.size() < MAX_DELETED_ROW_COUNT && byteCount.get() < MAX_DELETED_BYTES;
+    scan(
+        startKey,
+        endKey,
+        ScanOrder.ASCENDING,
+        (key, value) -> {
+          keys.add(key);
+          byteCount.addAndGet((long) key.length + value.length);
+          return withinLimits.getAsBoolean();
+        });
     keys.forEach(this::delete);
+    return withinLimits.getAsBoolean();
   }
 
   @Override

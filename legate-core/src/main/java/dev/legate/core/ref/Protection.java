@@ -55,6 +55,18 @@ public final class Protection {
             .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
   }
 
+  public static void protectDefaultBranch(CommandContext context, String branch) {
+    String refName = RefNames.BRANCH_PREFIX + branch;
+    RefView refs = context.view().refs();
+    if (refs.find(refName).isEmpty()
+        && !refs.listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
+      throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
+    }
+    if (!context.view().isProtected(refName)) {
+      protect(context, DEFAULT_RULE.toBuilder().setPattern(branch).build());
+    }
+  }
+
   public static void unprotect(CommandContext context, String pattern) {
     context.requirePrimary(SUBJECT);
     List<ProtectionRule> otherRules = listOtherRules(context.view(), pattern);

@@ -27,7 +27,7 @@ final class AutoMerges {
 
   static void enable(CommandContext context, Review review, MergeOptions options) {
     Reviews.requireOpen(review);
-    Reviews.requireHead(review, options.getExpectedHeadId());
+    Reviews.requireExpectedRevision(review, options);
     emit(
         context,
         review,

@@ -80,18 +80,21 @@ final class BranchReviews {
         && !context.view().isProtected(sourceRef)
         && new ReviewView(context.view()).listOpenBySource(review.getSourceBranch()).isEmpty()) {
       Refs.update(context, sourceRef, Reviews.getHeadId(review), "");
-      detachAll(context, review.getSourceBranch());
+      recordSourceDeletion(context, new ReviewView(context.view()).getReview(review.getNumber()));
     }
   }
 
-  /** Closes and detaches the reviews of a deleted branch. One on loan follows when it returns. */
-  static void detachAll(CommandContext context, String branch) {
-    for (Review review : new ReviewView(context.view()).listIndexed(ReviewIndex.bySource(branch))) {
-      if (!review.hasLoan()) {
-        ReviewWriter writer = ReviewWriter.open(context, review);
-        writer.detach();
-        writer.commit();
-      }
-    }
+  /** Closes the open reviews of a deleted branch. One on loan follows when it returns. */
+  static void closeAll(CommandContext context, String branch) {
+    new ReviewView(context.view())
+        .listOpenBySource(branch).stream()
+            .filter(review -> !review.hasLoan())
+            .forEach(review -> recordSourceDeletion(context, review));
+  }
+
+  private static void recordSourceDeletion(CommandContext context, Review review) {
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    writer.recordSourceDeletion();
+    writer.commit();
   }
 }

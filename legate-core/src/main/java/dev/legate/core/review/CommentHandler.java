@@ -14,12 +14,13 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.ThreadSummary;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Evaluates commands on the comments of one review. Only a vote needs the review's lease. */
 final class CommentHandler {
@@ -27,6 +28,9 @@ final class CommentHandler {
   private final ReviewView view;
   private final Review review;
   private final ReviewUser actor;
+
+  /** The users in the threads to which the command replies. */
+  private final Set<ReviewUser> threadParticipants = new LinkedHashSet<>();
 
   CommentHandler(CommandContext context, Review review) {
     this.context = context;
@@ -65,6 +69,7 @@ final class CommentHandler {
           Vote.newBuilder()
               .setVerdict(command.getVerdict())
               .setRevision(revision)
+              .setBaseId(command.getBaseId())
               .setSummaryId(summaryId));
       writer.commit().addAllCreatedIds(createdIds);
     } else {
@@ -102,9 +107,11 @@ final class CommentHandler {
 
   /** Resolves or reopens the thread that has the comment {@code commentId}. */
   void resolveThread(long commentId, boolean resolved) {
+    long threadId = view.getThreadMember(review.getNumber(), commentId).getThreadId();
     ThreadResolution.Builder resolution =
         ThreadResolution.newBuilder()
-            .setThreadId(view.getThreadMember(review.getNumber(), commentId).getThreadId())
+            .setThreadId(threadId)
+            .setCommentCount(getThreadSummary(threadId).getCommentCount())
             .setResolved(resolved)
             .setUser(actor)
             .setStamp(WriteStamps.create(context));
@@ -145,6 +152,8 @@ final class CommentHandler {
     if (input.getReplyToId() != 0) {
       Comment parent = view.getThreadMember(review.getNumber(), input.getReplyToId());
       comment.setThreadId(parent.getThreadId()).setAnchor(parent.getAnchor());
+      threadParticipants.add(parent.getAuthor());
+      threadParticipants.addAll(getThreadSummary(parent.getThreadId()).getParticipantsList());
     } else {
       CommentAnchor anchor = input.getAnchor();
       ReviewLimits.checkNotBlank("path", anchor.getPath());
@@ -172,25 +181,14 @@ final class CommentHandler {
         attention.addOthers(review.getReviewersList(), "commented");
       }
     }
-    attention.addOthers(listThreadParticipants(command), "replied");
+    attention.addOthers(
+        threadParticipants.stream().limit(ReviewLimits.MAX_REVIEWER_COUNT).toList(), "replied");
     attention.addOthers(command.getMentionedUsersList(), "mentioned you");
     attention.emitChanges();
   }
 
-  private List<ReviewUser> listThreadParticipants(PublishComments command) {
-    Set<Long> threadIds =
-        command.getCommentsList().stream()
-            .filter(comment -> comment.getReplyToId() != 0)
-            .map(reply ->
-                view.getThreadMember(review.getNumber(), reply.getReplyToId()).getThreadId())
-            .collect(Collectors.toSet());
-    if (threadIds.isEmpty()) {
-      return List.of();
-    }
-    return view.listCommentHeaders(review.getNumber()).stream()
-        .filter(comment -> threadIds.contains(comment.getThreadId()))
-        .map(Comment::getAuthor)
-        .toList();
+  private ThreadSummary getThreadSummary(long threadId) {
+    return ThreadSummaries.getSummary(context.view().tables(), review.getNumber(), threadId);
   }
 
   private static String describeVerdict(Verdict verdict) {

@@ -7,7 +7,11 @@ public record MergeBlocker(Kind kind, String message) {
     NOT_OPEN,
     DRAFT,
     TARGET_MISSING,
+    /** A branch has changed in a way that the current revision does not reflect. */
+    STALE,
     DEPENDENCY,
+    /** Merging the reviews below this one, and then this one, would stop partway. */
+    STACK,
     CHANGES_REQUESTED,
     APPROVALS,
     CODE_OWNERS,

@@ -39,7 +39,7 @@ final class MergeHandler {
     Refs.update(context, targetRef, merge.getOldTargetId(), merge.getNewTargetId());
 
     ReviewWriter writer = ReviewWriter.open(context, review);
-    writer.markMerged(merge.getNewTargetId());
+    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId());
     if (review.hasLoan()) {
       writer.setLoan(
           review.getLoan().toBuilder().setDeleteSourceBranch(merge.getDeleteSourceBranch()));

@@ -2,7 +2,6 @@ package dev.legate.core.review;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
@@ -11,9 +10,9 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.MergeBlocker.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -60,8 +59,20 @@ public final class MergeRules {
               Kind.TARGET_MISSING,
               "the target branch %s does not exist".formatted(review.getTargetBranch())));
     }
+    String sourceTipId = view.project().refs().getObjectId(Reviews.getSourceRef(review));
+    if (review.getDetached()
+        && !sourceTipId.isEmpty()
+        && !sourceTipId.equals(Reviews.getHeadId(review))) {
+      blockers.add(
+          new MergeBlocker(
+              Kind.STALE,
+              "the review no longer follows %s, which has other commits; open a new review"
+                  .formatted(review.getSourceBranch())));
+    }
     blockers.addAll(listVoteBlockers(rule, tally));
-    blockers.addAll(listStatusBlockers(view, review, rule));
+    Set<String> pusherLogins = new HashSet<>(tally.getPusherLoginsList());
+    pusherLogins.add(review.getAuthor().getLogin());
+    blockers.addAll(RequiredStatuses.listBlockers(view, review, pusherLogins));
     return blockers;
   }
 
@@ -113,32 +124,6 @@ public final class MergeRules {
     }
     for (String problem : tally.getCodeOwnerProblemsList()) {
       blockers.add(new MergeBlocker(Kind.CODE_OWNERS, problem));
-    }
-    return blockers;
-  }
-
-  private static List<MergeBlocker> listStatusBlockers(
-      ReviewView view, Review review, ProtectionRule rule) {
-    if (rule.getRequiredStatusesCount() == 0) {
-      return List.of();
-    }
-    List<CommitStatus> statuses = view.listLatestStatuses(Reviews.getHeadId(review));
-    List<MergeBlocker> blockers = new ArrayList<>();
-    for (String context : rule.getRequiredStatusesList()) {
-      Optional<CommitStatus.State> state =
-          statuses.stream()
-              .filter(status -> status.getContext().equalsIgnoreCase(context))
-              .map(CommitStatus::getState)
-              .findFirst();
-      if (!state.equals(Optional.of(CommitStatus.State.SUCCESS))) {
-        String description =
-            state
-                .map(value -> "reports " + value.name().toLowerCase(Locale.ROOT))
-                .orElse("is missing");
-        blockers.add(
-            new MergeBlocker(
-                Kind.STATUS, "the required status %s %s".formatted(context, description)));
-      }
     }
     return blockers;
   }

@@ -58,7 +58,9 @@ final class ReviewChanges {
 
   void apply(ReviewChange change) {
     checkInvariant(
-        change.hasUpdate() || change.hasStatus() || view.findReview(number).isPresent(),
+        change.hasUpdate()
+            || change.hasStatus()
+            || tables.find(ReviewTables.ACTIVITY, Key.of(number)).isPresent(),
         "a change names review %d, which does not exist",
         number);
     switch (change.getKindCase()) {
@@ -159,6 +161,12 @@ final class ReviewChanges {
     tables.put(ReviewTables.COMMENTS, key, ReviewView.toHeader(comment));
     tables.put(ReviewTables.COMMENT_BODIES, key, comment.getBody());
     putIndexKey(ReviewIndex.byComment(comment.getId()));
+    // Another site may have applied an older record before its upgrade, and the counts must agree.
+    if (previous.isEmpty()
+        && comment.getKind() == Comment.Kind.INLINE
+        && context.record().getFormatVersion() >= 4) {
+      ThreadSummaries.addComment(tables, comment);
+    }
     int delta = countVisible(comment) - previous.map(ReviewChanges::countVisible).orElse(0);
     recordActivity(
         comment.getKind() == Comment.Kind.GENERAL ? delta : 0,

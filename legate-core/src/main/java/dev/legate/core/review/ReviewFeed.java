@@ -17,6 +17,8 @@ import java.util.List;
  * it from the start to rebuild. The feed is the same on all nodes of a site, and never leaves it.
  */
 public final class ReviewFeed {
+  private static final int MAX_REMOVED_COUNT = 10_000;
+
   /** Shard-wide, keyed by position. */
   private static final Table<ReviewFeedEntry> ENTRIES =
       Table.ofMessages(0xa2, ReviewFeedEntry.parser());
@@ -46,14 +48,27 @@ public final class ReviewFeed {
     append(project, 0);
   }
 
-  /** Replaces a project's rows with one, which tells an index to drop the project. */
-  static void removeProject(MutableTables project) {
-    MutableTables shard = project.withProject(ShardView.SHARD_TABLES_ID);
-    List<Long> positions = project.list(POSITIONS, Key.EMPTY);
-    positions.forEach(position -> shard.delete(ENTRIES, Key.of(position)));
-    if (!positions.isEmpty()) {
+  /** Tells an index to drop the project. */
+  static void announceRemoval(MutableTables project) {
+    if (project.findFirst(POSITIONS, Key.EMPTY, ScanOrder.ASCENDING).isPresent()) {
       appendProject(project);
     }
+  }
+
+  /** Removes a bounded number of a purged project's reviews, and returns whether none is left. */
+  public static boolean removeSomeReviews(MutableTables project) {
+    MutableTables shard = project.withProject(ShardView.SHARD_TABLES_ID);
+    List<Long> positions =
+        project.listRange(POSITIONS, Key.of(1), Key.EMPTY, ScanOrder.ASCENDING, MAX_REMOVED_COUNT);
+    List<ReviewFeedEntry> entries =
+        positions.stream()
+            .flatMap(position -> shard.find(ENTRIES, Key.of(position)).stream())
+            .toList();
+    for (ReviewFeedEntry entry : entries) {
+      project.delete(POSITIONS, Key.of(entry.getNumber()));
+      shard.delete(ENTRIES, Key.of(entry.getPosition()));
+    }
+    return entries.size() < MAX_REMOVED_COUNT;
   }
 
   static void append(MutableTables project, int number) {

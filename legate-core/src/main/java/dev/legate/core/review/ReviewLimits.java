@@ -14,6 +14,8 @@ public final class ReviewLimits {
   public static final int MAX_URL_LENGTH = 4096;
   public static final int MAX_LABEL_COUNT = 100;
   public static final int MAX_REVIEWER_COUNT = 100;
+  public static final int MAX_VOTER_COUNT = 500;
+  public static final int MAX_BRANCH_REVIEW_COUNT = 50;
   public static final int MAX_BATCH_COMMENT_COUNT = 500;
   public static final int MAX_BATCH_BYTES = 1 << 20;
   public static final int MAX_REVIEW_COMMENT_COUNT = 10_000;

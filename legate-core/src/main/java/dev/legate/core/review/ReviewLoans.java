@@ -10,6 +10,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewLoan;
 import dev.legate.core.proto.ReviewOrBuilder;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Separates a review from its source branch's lease for a merge at another site. The branch stays
@@ -41,35 +42,37 @@ public final class ReviewLoans {
 
   /** Applies to the review what happened to its branch, and to the branch what the merge asked. */
   public static void endLoan(CommandContext context, Review review) {
-    List<RefHistoryEntry> updates = listSourceUpdates(context.view(), review);
+    Optional<RefHistoryEntry> update = findLastSourceUpdate(context.view(), review);
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.clearLoan();
-    if (updates.stream().anyMatch(update -> update.getNewId().isEmpty())) {
-      writer.detach();
+    if (update.filter(last -> last.getNewId().isEmpty()).isPresent()) {
+      writer.recordSourceDeletion();
     } else if (Reviews.isOpen(review)) {
       writer.advanceToSourceTip();
     }
     writer.commit();
-    if (review.getLoan().getDeleteSourceBranch() && updates.isEmpty()) {
+    if (review.getLoan().getDeleteSourceBranch() && update.isEmpty()) {
       BranchReviews.deleteMergedSource(context, review);
     }
   }
 
   /** Returns the user on whose behalf {@link #endLoan} writes: the last pusher, or the merger. */
   public static Actor getEndingActor(ProjectView view, Review review) {
-    List<RefHistoryEntry> updates = listSourceUpdates(view, review);
+    Optional<RefHistoryEntry> update = findLastSourceUpdate(view, review);
     Actor.Builder actor = Actor.newBuilder();
-    if (updates.isEmpty()) {
+    if (update.isEmpty()) {
       actor.setUserId(review.getClosedBy().getId()).setLogin(review.getClosedBy().getLogin());
     } else {
-      actor.setUserId(updates.getLast().getUserId()).setLogin(updates.getLast().getUser());
+      actor.setUserId(update.get().getUserId()).setLogin(update.get().getUser());
     }
     return actor.build();
   }
 
   /** Refuses the merge of a head that this site knows to be superseded. */
   public static void requireSourceUnchanged(ProjectView view, Review review) {
-    if (review.hasLoan() && Reviews.isOpen(review) && !listSourceUpdates(view, review).isEmpty()) {
+    if (review.hasLoan()
+        && Reviews.isOpen(review)
+        && findLastSourceUpdate(view, review).isPresent()) {
       throw new RefusedException(
           Code.CONFLICT,
           "the source branch %s changed during the merge of review #%d"
@@ -86,11 +89,10 @@ public final class ReviewLoans {
     }
   }
 
-  private static List<RefHistoryEntry> listSourceUpdates(ProjectView view, Review review) {
-    return view.refs()
-        .listHistory(
-            Reviews.getSourceRef(review),
-            review.getLoan().getSourceVersion() + 1,
-            Integer.MAX_VALUE);
+  private static Optional<RefHistoryEntry> findLastSourceUpdate(ProjectView view, Review review) {
+    String ref = Reviews.getSourceRef(review);
+    long version =
+        Math.max(view.refs().getState(ref).getVersion(), review.getLoan().getSourceVersion() + 1);
+    return view.refs().listHistory(ref, version, 1).stream().findFirst();
   }
 }

@@ -71,7 +71,7 @@ public final class ReviewStateMachine {
   public static void handleBranchUpdate(CommandContext context, RefUpdate update) {
     String branch = RefNames.shortenBranch(update.getName());
     if (update.getNewId().isEmpty()) {
-      BranchReviews.detachAll(context, branch);
+      BranchReviews.closeAll(context, branch);
     } else {
       BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());
     }
@@ -84,18 +84,22 @@ public final class ReviewStateMachine {
 
   /** Removes a project that is being purged from the shard-wide indexes. */
   public static void purgeProject(MutableTables project) {
-    ReviewFeed.removeProject(project);
+    ReviewFeed.announceRemoval(project);
     project
         .withProject(ShardView.SHARD_TABLES_ID)
         .delete(ReviewTables.AUTO_MERGE_PROJECTS, Key.of(project.projectId()));
   }
 
-  /** Indexes the requests of {@code site} to merge when ready that arrived in a snapshot. */
-  public static void indexAutoMerges(MutableTables project, String site) {
-    ReviewView view = new ReviewView(new ProjectView(project, site));
-    for (int number : view.listNumbers()) {
-      ReviewChanges.indexLocalAutoMerge(project, view, view.getReview(number));
-    }
+  /** Indexes the row of a snapshot with {@code key}, if it is a request to merge when ready. */
+  public static void indexSnapshotRow(MutableTables project, String site, byte[] key) {
+    ReviewTables.AUTO_MERGES
+        .findLeadingNumber(key)
+        .ifPresent(number -> {
+          // Reviews sort before their requests, so this one is installed.
+          ReviewView view =
+              new ReviewView(new ProjectView(project.reader(), site, project.projectId()));
+          ReviewChanges.indexLocalAutoMerge(project, view, view.getReview((int) number));
+        });
   }
 
   public static void apply(ChangeContext context, ReviewChange change) {

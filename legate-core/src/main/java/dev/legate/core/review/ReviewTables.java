@@ -10,6 +10,7 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.ThreadSummary;
 
 /** The stored form of reviews. Each comment names the parts of the key. */
 final class ReviewTables {
@@ -27,6 +28,9 @@ final class ReviewTables {
 
   /** (number, comment ID). Kept apart, so that the cost of a list does not depend on the bodies. */
   static final Table<String> COMMENT_BODIES = Table.ofStrings(0x2f);
+
+  /** (number, thread ID). */
+  static final Table<ThreadSummary> THREADS = Table.ofMessages(0x2b, ThreadSummary.parser());
 
   /** (number, thread ID). */
   static final Table<ThreadResolution> RESOLUTIONS =

@@ -5,7 +5,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Leases;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -101,6 +100,12 @@ final class ReviewWriter {
 
   void advanceToSourceTip() {
     String tipId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
+    if (tipId.isEmpty()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "the source branch %s was deleted; push it again, for example from %s"
+              .formatted(review.getSourceBranch(), Reviews.formatHeadRef(review.getNumber())));
+    }
     if (!tipId.equals(Reviews.getHeadId(review))) {
       addRevision(Revision.newBuilder().setHeadId(tipId));
     }
@@ -148,6 +153,7 @@ final class ReviewWriter {
     Reviews.requireOpen(review);
     List<Vote> others = listVotesExcept(actor.getId());
     review.clearVotes().addAllVotes(others).addVotes(vote.setUser(actor));
+    ReviewLimits.checkCount("voters", review.getVotesCount(), ReviewLimits.MAX_VOTER_COUNT);
     if (findReviewerIndex(actor) < 0) {
       review.addReviewers(actor);
     }
@@ -158,16 +164,16 @@ final class ReviewWriter {
     addEvent(Kind.AUTO_MERGE_CANCELED, "");
   }
 
-  void markMerged(String commitId) {
+  void markMerged(String oldTargetId, String commitId) {
     close(Review.State.MERGED);
-    review.setMergeCommitId(commitId);
+    review
+        .setMergeCommitId(commitId)
+        .setMergedOntoId(oldTargetId.equals(commitId) ? "" : oldTargetId);
     addEvent(Kind.MERGED, commitId);
   }
 
-  /** Makes the review its own lease scope, because its source branch is gone. */
-  void detach() {
-    Leases.setRow(context, Scopes.ofReview(review.getNumber()), context.site());
-    review.setDetached(true);
+  /** The review stays under the lease of the branch's name, so it can follow a restored branch. */
+  void recordSourceDeletion() {
     addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
     if (Reviews.isOpen(review)) {
       applyEdit(ReviewEdit.newBuilder().setClosed(true).build());
@@ -280,8 +286,15 @@ final class ReviewWriter {
           Code.INVALID,
           "%s cannot be both the source and the target of a review".formatted(target));
     }
-    for (Review other : new ReviewView(context.view()).listOpenBySource(review.getSourceBranch())) {
-      if (other.getNumber() != review.getNumber() && other.getTargetBranch().equals(target)) {
+    List<Review> others =
+        new ReviewView(context.view())
+            .listOpenBySource(review.getSourceBranch()).stream()
+                .filter(other -> other.getNumber() != review.getNumber())
+                .toList();
+    ReviewLimits.checkCount(
+        "open reviews of one branch", others.size() + 1, ReviewLimits.MAX_BRANCH_REVIEW_COUNT);
+    for (Review other : others) {
+      if (other.getTargetBranch().equals(target)) {
         throw new RefusedException(
             Code.ALREADY_EXISTS,
             "review #%d from %s to %s is already open"
@@ -314,6 +327,12 @@ final class ReviewWriter {
       throw new RefusedException(
           Code.INVALID,
           "review #%d is merged and cannot be reopened".formatted(review.getNumber()));
+    }
+    if (review.getDetached()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "review #%d no longer follows %s; open a new review"
+              .formatted(review.getNumber(), review.getSourceBranch()));
     }
     review.setState(Review.State.OPEN).clearClosed().clearClosedBy();
     addEvent(Kind.REOPENED, "");

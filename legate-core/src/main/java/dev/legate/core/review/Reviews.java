@@ -3,6 +3,7 @@ package dev.legate.core.review;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewOrBuilder;
@@ -18,7 +19,7 @@ public final class Reviews {
     return review.getState() == Review.State.OPEN;
   }
 
-  /** Returns whether the review has a source branch that still exists. */
+  /** Returns whether the review belongs to a source branch, which may have been deleted. */
   public static boolean followsBranch(ReviewOrBuilder review) {
     return !review.getSourceBranch().isEmpty() && !review.getDetached();
   }
@@ -68,6 +69,18 @@ public final class Reviews {
           Code.CONFLICT,
           "the head of review #%d is %s, expected %s"
               .formatted(review.getNumber(), getHeadId(review), expectedHeadId));
+    }
+  }
+
+  /** Refuses with {@code CONFLICT} unless the review is as the user who asks for a merge saw it. */
+  public static void requireExpectedRevision(ReviewOrBuilder review, MergeOptions options) {
+    requireHead(review, options.getExpectedHeadId());
+    int revision = review.getCurrentRevision().getNumber();
+    if (options.getExpectedRevision() != 0 && options.getExpectedRevision() != revision) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "review #%d is at revision %d, expected %d"
+              .formatted(review.getNumber(), revision, options.getExpectedRevision()));
     }
   }
 

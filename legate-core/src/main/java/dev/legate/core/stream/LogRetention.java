@@ -12,10 +12,12 @@ import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -27,7 +29,7 @@ public final class LogRetention {
   /** Bounds the time for which one command occupies the shard. */
   private static final int MAX_ENTRIES_PER_STAGE = 2000;
 
-  private static final int MAX_KEYS_PER_PURGE = 20_000;
+  private static final int MAX_BYTES_PER_STAGE = 8 << 20;
 
   private LogRetention() {}
 
@@ -82,8 +84,9 @@ public final class LogRetention {
       // From here on the project does not exist, however many of its keys remain.
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
     }
-    buffer.deleteRange(
-        Table.encodeBound(projectId, 0), Table.encodeBound(projectId + 1, 0), MAX_KEYS_PER_PURGE);
+    if (ReviewFeed.removeSomeReviews(tables)) {
+      buffer.deleteRangeStart(Table.encodeBound(projectId, 0), Table.encodeBound(projectId + 1, 0));
+    }
   }
 
   private static void removeFromShardIndexes(MutableTables tables, String site) {
@@ -127,6 +130,7 @@ public final class LogRetention {
     LogView log = new LogView(tables);
     Collection<OutboxState> outboxes = log.state().getOutboxesMap().values();
     List<LoggedRecord> expired = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
     log.scan(
         trimmedPosition + 1,
         logged ->
@@ -135,7 +139,8 @@ public final class LogRetention {
                     .allMatch(
                         outbox -> VersionVectors.covers(outbox.getAcknowledged(), logged.record()))
                 && expired.add(logged)
-                && expired.size() < MAX_ENTRIES_PER_STAGE);
+                && expired.size() < MAX_ENTRIES_PER_STAGE
+                && byteCount.addAndGet(logged.encoded().size()) < MAX_BYTES_PER_STAGE);
     if (expired.isEmpty()) {
       return trimmedPosition;
     }

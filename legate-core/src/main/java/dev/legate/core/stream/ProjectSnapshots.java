@@ -79,7 +79,17 @@ public final class ProjectSnapshots {
         throw new RefusedException(
             Code.CONFLICT, "the snapshot lacks records that %s has applied".formatted(site));
       }
-      buffer.deleteRange(startKey, endKey, Integer.MAX_VALUE);
+      buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
+      while (!buffer.deleteRangeStart(startKey, endKey)) {
+        if (!chunk.getLast()) {
+          // The next chunk is refused, so the sender starts again until all old rows are gone.
+          tables.put(
+              LogView.STATE,
+              Key.EMPTY,
+              log.toBuilder().setNextSnapshotChunk(1).clearSnapshotVector().build());
+          return;
+        }
+      }
     } else if (chunk.getIndex() != log.getNextSnapshotChunk()
         || !chunk.getApplied().equals(log.getSnapshotVector())) {
       throw new RefusedException(
@@ -93,6 +103,7 @@ public final class ProjectSnapshots {
           "a snapshot of project %d has a key outside its shared tables",
           projectId);
       buffer.put(key, entry.getValue().toByteArray());
+      ReviewStateMachine.indexSnapshotRow(tables, site, key);
     }
     if (!chunk.getLast()) {
       tables.put(
@@ -105,7 +116,7 @@ public final class ProjectSnapshots {
       return;
     }
     ReviewFeed.appendProject(tables);
-    ReviewStateMachine.indexAutoMerges(tables, site);
+
     tables.put(
         LogView.STATE,
         Key.EMPTY,

@@ -4,6 +4,7 @@ import dev.legate.core.TestSite;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitMerge;
+import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
@@ -48,6 +49,27 @@ final class ReviewCommands {
                 .getAnchorBuilder()
                 .setPath("a.txt")
                 .setLine(1));
+  }
+
+  static Command.Builder buildReply(ReviewUser user, int number, long commentId, String body) {
+    return buildCommand(
+        user,
+        number,
+        command ->
+            command.getPublishBuilder().addCommentsBuilder().setReplyToId(commentId).setBody(body));
+  }
+
+  static Command.Builder buildStatus(
+      ReviewUser user, int commit, String context, CommitStatus.State state) {
+    return buildCommand(
+        user,
+        0,
+        command ->
+            command
+                .getAddStatusBuilder()
+                .setCommitId(TestSite.formatId(commit))
+                .setContext(context)
+                .setState(state));
   }
 
   /** Builds the merge that a service would, from the state of {@code site} and Ben's approval. */

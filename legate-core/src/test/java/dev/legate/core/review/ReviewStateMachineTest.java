@@ -56,7 +56,7 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
-  void deletingSourceClosesReviewAndLeasesItToTheDeletingSite() {
+  void deletingSourceClosesReviewAndKeepsItsOwner() {
     int number = openReview();
     bangalore.accept(bangalore.buildPush(BRANCH, 0));
     bangalore.accept(bangalore.buildPush(BRANCH, 5));
@@ -65,7 +65,7 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     Review review = viewReviews(frankfurt).getReview(number);
     assertThat(review.getState()).isEqualTo(Review.State.CLOSED);
     assertThat(Reviews.getHeadId(review)).isEqualTo(formatId(2));
-    assertThat(frankfurt.view().leases().getOwner("reviews/" + number)).isEqualTo("bangalore");
+    assertThat(viewReviews(frankfurt).getOwner(review)).isEqualTo("bangalore");
   }
 
   @Test

@@ -27,6 +27,7 @@ public final class ForwardReceiver {
           Command.KindCase.REVIEW,
           Command.KindCase.CATALOG,
           Command.KindCase.PROTECT,
+          Command.KindCase.PROTECT_DEFAULT_BRANCH,
           Command.KindCase.UNPROTECT_PATTERN,
           Command.KindCase.SET_CLOSED,
           Command.KindCase.GRANT_LEASE,

@@ -3,16 +3,16 @@ package dev.legate.server.catalog;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogCommand;
-import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.UpdateProject;
-import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -63,7 +63,7 @@ public final class DefaultBranches {
     boolean addedRule =
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
-            && protectNewDefault(access, branch);
+            && protectBranch(access, branch);
     try {
       catalog.execute(
           access.principal().toActor(),
@@ -83,9 +83,12 @@ public final class DefaultBranches {
     }
   }
 
-  void protectBranch(ProjectAccess access, String branch, String requestId) {
-    ProtectionRule.Builder rule = Protection.DEFAULT_RULE.toBuilder().setPattern(branch);
-    requireAccepted(federation.execute(access.newCommand(requestId).setProtect(rule).build()));
+  /** Returns whether it added a rule. */
+  @CanIgnoreReturnValue
+  boolean protectBranch(ProjectAccess access, String branch) {
+    checkName(branch);
+    Command command = access.newCommand("").setProtectDefaultBranch(branch).build();
+    return requireAccepted(federation.execute(command)).getSequence() != 0;
   }
 
   void checkName(String branch) {
@@ -96,23 +99,6 @@ public final class DefaultBranches {
       throw new RefusedException(
           Code.INVALID, "default_branch is not a valid branch name: " + branch);
     }
-  }
-
-  /** Returns whether it added a rule. Only a project without branches may name a missing one. */
-  private boolean protectNewDefault(ProjectAccess access, String branch) {
-    checkName(branch);
-    try (ProjectHandle project = cluster.read(access.projectId())) {
-      ProjectView view = project.view();
-      if (!hasBranch(view, branch)
-          && !view.refs().listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
-        throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
-      }
-      if (view.isProtected(RefNames.BRANCH_PREFIX + branch)) {
-        return false;
-      }
-    }
-    protectBranch(access, branch, /* requestId= */ "");
-    return true;
   }
 
   /** An established project gets only a conventional name, never someone's next topic branch. */

@@ -65,7 +65,7 @@ public final class ProjectService {
               .orElseGet(() -> catalog.view().requireProject(id));
       ProjectAccess access = new ProjectAccess(project, caller, Permission.ADMIN);
       if (!project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())) {
-        defaultBranches.protectBranch(access, project.getDefaultBranch(), requestId);
+        defaultBranches.protectBranch(access, project.getDefaultBranch());
       }
       return access;
     } catch (RefusedException e) {

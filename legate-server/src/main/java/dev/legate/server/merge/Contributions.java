@@ -3,6 +3,7 @@ package dev.legate.server.merge;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
@@ -15,6 +16,8 @@ import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -42,6 +45,17 @@ final class Contributions {
 
   Contributions(RevisionRanges ranges) {
     this.ranges = ranges;
+  }
+
+  /** Returns the uploaders of the review's revisions, and the recent pushers to its branch. */
+  static Set<String> listPusherLogins(ReviewSnapshot snapshot, Review review) {
+    return Stream.concat(
+            snapshot.reviews().listRevisions(review.getNumber()).stream()
+                .map(revision -> revision.getUploader().getLogin()),
+            streamBranchHistory(snapshot.project().refs(), review)
+                .limit(HISTORY_PAGE_SIZE)
+                .map(RefHistoryEntry::getUser))
+        .collect(Collectors.toSet());
   }
 
   boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
@@ -94,9 +108,17 @@ final class Contributions {
 
   /** Reads the ref history, which also has the pushes made while no review was open. */
   private static List<Upload> listBranchUploads(RefView refs, Review review, ReviewUser user) {
-    if (review.getSourceBranch().isEmpty()) {
-      return List.of();
-    }
+    return streamBranchHistory(refs, review)
+        .filter(entry -> entry.getUser().equals(user.getLogin()))
+        .map(entry ->
+            new Upload(
+                entry.getOldId().isEmpty() ? null : toRevision(entry.getOldId()),
+                toRevision(entry.getNewId())))
+        .toList();
+  }
+
+  /** Streams the updates of the source branch from the review's head back to its creation. */
+  private static Stream<RefHistoryEntry> streamBranchHistory(RefView refs, Review review) {
     String ref = Reviews.getSourceRef(review);
     return Stream.iterate(
             refs.getState(ref).getVersion(), last -> last > 0, last -> last - HISTORY_PAGE_SIZE)
@@ -105,13 +127,7 @@ final class Contributions {
           return refs.listHistory(ref, last - count + 1, count).reversed().stream();
         })
         .dropWhile(entry -> !entry.getNewId().equals(Reviews.getHeadId(review)))
-        .takeWhile(entry -> !entry.getNewId().isEmpty())
-        .filter(entry -> entry.getUser().equals(user.getLogin()))
-        .map(entry ->
-            new Upload(
-                entry.getOldId().isEmpty() ? null : toRevision(entry.getOldId()),
-                toRevision(entry.getNewId())))
-        .toList();
+        .takeWhile(entry -> !entry.getNewId().isEmpty());
   }
 
   /**

@@ -46,4 +46,14 @@ public record MergeCheck(
   public boolean hasBlocker(MergeBlocker.Kind kind) {
     return blockers.stream().anyMatch(blocker -> blocker.kind() == kind);
   }
+
+  public boolean waitsOnlyForStack() {
+    return !isMergeable() && listBlockersExceptDependency().isEmpty();
+  }
+
+  List<MergeBlocker> listBlockersExceptDependency() {
+    return blockers.stream()
+        .filter(blocker -> blocker.kind() != MergeBlocker.Kind.DEPENDENCY)
+        .toList();
+  }
 }

@@ -58,6 +58,7 @@ public final class MergeChecker {
   private final RevisionRanges ranges;
   private final DiffService diffs;
   private final VoteCounter voteCounter;
+  private final StackChecker stackChecker = new StackChecker();
   private final Cache<TrialKey, Trial> trials =
       Caffeine.newBuilder()
           .maximumWeight(CACHE_WEIGHT)
@@ -87,6 +88,10 @@ public final class MergeChecker {
         VoteTally.newBuilder()
             .addAllApprovers(approvers)
             .addAllObjectors(listVoters(votes, Verdict.REQUEST_CHANGES))
+            .addAllPusherLogins(
+                rule.getRequiredStatusesCount() == 0
+                    ? Set.of()
+                    : Contributions.listPusherLogins(snapshot, review))
             .setCodeOwnersChecked(rule.getRequireCodeOwners())
             .addAllCodeOwnerProblems(
                 trial
@@ -101,6 +106,7 @@ public final class MergeChecker {
     if (targetId.isPresent()) {
       Optional<MergeBlocker> dependency = findDependencyBlocker(snapshot, review, targetId.get());
       dependency.ifPresent(blockers::add);
+      findLostBaseBlocker(snapshot, review).ifPresent(blockers::add);
       // Until its parent merges, a stacked commit is expected not to apply to the target.
       if (dependency.isEmpty()) {
         trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
@@ -111,6 +117,19 @@ public final class MergeChecker {
               blockers.add(new MergeBlocker(Kind.SITE_DISCONNECTED, refusal.getMessage())));
     }
     return new MergeCheck(rule, List.copyOf(blockers), conflictingPaths, votes, tally);
+  }
+
+  /** Also has the blockers of the reviews below {@code review}, if it waits only for them. */
+  public MergeCheck checkStackMerge(ReviewSnapshot snapshot, Project project, Review review)
+      throws IOException {
+    MergeCheck check = checkMerge(snapshot, project, review);
+    if (!check.waitsOnlyForStack()) {
+      return check;
+    }
+    List<MergeBlocker> blockers = new ArrayList<>(check.blockers());
+    blockers.addAll(stackChecker.listBlockers(this, snapshot, project, review));
+    return new MergeCheck(
+        check.rule(), blockers, check.conflictingPaths(), check.votes(), check.tally());
   }
 
   /** Returns the votes of {@code review} with their effect, which is cheaper than a whole check. */
@@ -169,14 +188,28 @@ public final class MergeChecker {
     String remedy = Reviews.isOpen(parent) ? "must merge first" : "is closed; rebase without it";
     return Optional.of(
         new MergeBlocker(
-            Kind.DEPENDENCY,
+            Reviews.isOpen(parent) ? Kind.DEPENDENCY : Kind.STALE,
             "the review depends on #%d, which %s".formatted(parent.getNumber(), remedy)));
+  }
+
+  /** A merge must not bring back commits that a force push removed from the target. */
+  private Optional<MergeBlocker> findLostBaseBlocker(ReviewSnapshot snapshot, Review review)
+      throws IOException {
+    CommitRange uploaded = ranges.getEarlierRange(snapshot, review.getCurrentRevision(), "");
+    if (!ranges.hasLostBase(snapshot, review, uploaded)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new MergeBlocker(
+            Kind.STALE,
+            "%s no longer contains %.7s, on which this revision is based; rebase onto the target"
+                .formatted(review.getTargetBranch(), uploaded.formatBaseId())));
   }
 
   private Trial getTrial(
       ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
       throws IOException {
-    CommitRange range = ranges.getRange(snapshot.reader(), review.getCurrentRevision());
+    CommitRange range = ranges.getRange(snapshot, review, review.getCurrentRevision());
     TrialKey key =
         new TrialKey(targetId, range, Reviews.isSingleCommit(review), rule.getRequireCodeOwners());
     Trial trial = trials.getIfPresent(key);

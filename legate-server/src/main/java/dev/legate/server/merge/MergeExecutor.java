@@ -196,7 +196,7 @@ public final class MergeExecutor {
             Code.FORBIDDEN,
             "%s needs write permission to merge".formatted(request.getActor().getLogin()));
       }
-      Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
+      Reviews.requireExpectedRevision(review, request.getOptions());
       ReviewLoans.requireSourceUnchanged(snapshot.project(), review);
       if (!review.getTargetBranch().equals(request.getTargetBranch())) {
         throw new RefusedException(

@@ -16,6 +16,7 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,17 +88,46 @@ public final class MergeService {
             .build());
   }
 
-  /** Merges the open reviews below this one and then the review, stopping at the first refusal. */
-  @CanIgnoreReturnValue
   public StackResult mergeStack(
       ProjectAccess access, int number, MergeOptions options, String requestId) {
+    return mergeStack(access, number, options, "", requestId);
+  }
+
+  /**
+   * Merges the open reviews below this one and then the review. It merges none if one is blocked,
+   * and stops partway only if something changes meanwhile.
+   *
+   * @param expectedStack the result of {@link #describeStack} that the user saw, or empty for any
+   */
+  @CanIgnoreReturnValue
+  public StackResult mergeStack(
+      ProjectAccess access,
+      int number,
+      MergeOptions options,
+      String expectedStack,
+      String requestId) {
+    access.require(Permission.WRITE);
+    checkMessages(options);
     List<Review> dependencies =
         store.read(
             access.projectId(),
             snapshot -> {
               Review review = snapshot.reviews().getReview(number);
-              Reviews.requireHead(review, options.getExpectedHeadId());
-              return snapshot.reviews().listOpenDependencies(review);
+              Reviews.requireExpectedRevision(review, options);
+              List<Review> below = snapshot.reviews().listOpenDependencies(review);
+              if (!below.isEmpty()) {
+                if (!expectedStack.isEmpty() && !expectedStack.equals(describeStack(below))) {
+                  throw new RefusedException(
+                      Refusal.Code.CONFLICT,
+                      "the reviews below #%d have changed".formatted(number));
+                }
+                MergeRules.requireNoBlockers(
+                    review,
+                    checker
+                        .checkStackMerge(snapshot, access.project(), review)
+                        .listBlockersExceptDependency());
+              }
+              return below;
             });
     List<Review> merged = new ArrayList<>();
     try {
@@ -104,7 +135,7 @@ public final class MergeService {
         MergeOptions dependencyOptions =
             MergeOptions.newBuilder()
                 .setMethod(options.getMethod())
-                .setExpectedHeadId(Reviews.getHeadId(dependency))
+                .setExpectedRevision(dependency.getCurrentRevision().getNumber())
                 .build();
         merged.add(
             mergeReview(
@@ -121,6 +152,13 @@ public final class MergeService {
       }
       return new StackResult(merged, Optional.of(e.getRefusal()));
     }
+  }
+
+  /** Identifies the current revisions of {@code reviews}. */
+  public static String describeStack(List<Review> reviews) {
+    return reviews.stream()
+        .map(review -> review.getNumber() + "/" + review.getCurrentRevision().getNumber())
+        .collect(Collectors.joining(" "));
   }
 
   /** Merges the current revision as soon as the rules hold. Works at any site during a cut. */
@@ -190,7 +228,7 @@ public final class MergeService {
     boolean lendsReview = false;
     if (!targetOwner.equals(federation.site())
         && snapshot.reviews().getOwner(review).equals(federation.site())) {
-      Reviews.requireHead(review, request.getOptions().getExpectedHeadId());
+      Reviews.requireExpectedRevision(review, request.getOptions());
       // A merge that looks blocked here still goes to the target's owner, which may know more
       // statuses, but it keeps the lease out of the way of a cut.
       lendsReview = checker.checkMerge(snapshot, project, review).isMergeable();
@@ -245,7 +283,8 @@ public final class MergeService {
 
   /** Moves the reviews that targeted a merged and deleted branch to that branch's own target. */
   private void retargetStackedReviews(ReviewSnapshot snapshot, Review merged, Actor actor) {
-    if (!merged.getDetached() || snapshot.findBranchTip(merged.getSourceBranch()).isPresent()) {
+    if (merged.getSourceBranch().isEmpty()
+        || snapshot.findBranchTip(merged.getSourceBranch()).isPresent()) {
       return;
     }
     for (Review stacked : snapshot.reviews().listOpenByTarget(merged.getSourceBranch())) {

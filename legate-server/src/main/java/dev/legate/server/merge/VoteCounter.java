@@ -64,17 +64,20 @@ final class VoteCounter {
       return Validity.CONTRIBUTOR;
     }
     Revision current = review.getCurrentRevision();
-    if (vote.getRevision() == current.getNumber()) {
-      return Validity.CURRENT;
-    }
+
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
     if (!hasSameDestination(snapshot.reviews(), approved, current)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
         new RangePair(
-            ranges.getRange(snapshot.reader(), approved),
-            ranges.getRange(snapshot.reader(), current));
+            ranges.getEarlierRange(snapshot, approved, vote.getBaseId()),
+            ranges.getRange(snapshot, review, current));
+    if (vote.getRevision() == current.getNumber()) {
+      return ranges.hasLostBase(snapshot, review, pair.approved())
+          ? Validity.OUTDATED
+          : Validity.CURRENT;
+    }
     Boolean trivial = trivialRebases.getIfPresent(pair);
     if (trivial == null) {
       trivial = isTrivialRebase(snapshot, pair);

@@ -46,7 +46,10 @@ public final class CommentAnchors {
               .formatted(startLine, anchor.getLine()));
     }
     ObjectReader reader = snapshot.reader();
-    CommitRange range = ranges.getRange(reader, revision);
+    // A draft keeps the base on which it was written.
+    String baseId =
+        anchor.getBaseId().isEmpty() ? getBaseId(snapshot, review, revision) : anchor.getBaseId();
+    CommitRange range = ranges.getEarlierRange(snapshot, revision, baseId);
     Optional<Integer> lineCount = countLines(reader, range, anchor.getPath(), anchor.getSide());
     if (lineCount.isEmpty() && anchor.getLine() == 0) {
       lineCount = countLines(reader, range, anchor.getPath(), Side.OLD);
@@ -64,20 +67,32 @@ public final class CommentAnchors {
           "line %d does not exist: %s has %d lines in %s"
               .formatted(anchor.getLine(), anchor.getPath(), lineCount.get(), version));
     }
-    return anchor.toBuilder().setRevision(revision.getNumber()).setStartLine(startLine).build();
+    return anchor.toBuilder()
+        .setRevision(revision.getNumber())
+        .setBaseId(baseId)
+        .setStartLine(startLine)
+        .build();
+  }
+
+  /** Returns the base to which a new comment or vote on {@code revision} refers. */
+  String getBaseId(ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
+    return ranges.getRange(snapshot, review, revision).formatBaseId();
   }
 
   /** Returns the position of {@code anchor} in {@code revision}, following edits and renames. */
   public ThreadLocation locateAnchor(
       ReviewSnapshot snapshot, Review review, CommentAnchor anchor, Revision revision)
       throws IOException {
-    if (anchor.getRevision() == revision.getNumber()) {
+    CommitRange source =
+        ranges.getEarlierRange(
+            snapshot,
+            snapshot.reviews().getRevision(review, anchor.getRevision()),
+            anchor.getBaseId());
+    CommitRange target = ranges.getRange(snapshot, review, revision);
+    if (source.equals(target)) {
       return toLocation(anchor, false);
     }
     ObjectReader reader = snapshot.reader();
-    CommitRange source =
-        ranges.getRange(reader, snapshot.reviews().getRevision(review, anchor.getRevision()));
-    CommitRange target = ranges.getRange(reader, revision);
     FileVersion file = findVersion(reader, source, anchor.getPath(), anchor.getSide());
     ObjectId targetId = anchor.getSide() == Side.OLD ? target.base() : target.head();
     if (file == null || targetId == null) {

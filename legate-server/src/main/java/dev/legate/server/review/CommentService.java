@@ -148,7 +148,12 @@ public final class CommentService {
     Review review = snapshot.reviews().getReview(number);
     // The owner may already have a later revision, which this user has not seen.
     int revision = snapshot.reviews().getRevision(review, batch.getRevision()).getNumber();
-    PublishComments.Builder prepared = batch.toBuilder().setRevision(revision);
+    PublishComments.Builder prepared =
+        batch.toBuilder()
+            .setRevision(revision)
+            .setBaseId(
+                anchors.getBaseId(
+                    snapshot, review, snapshot.reviews().getRevision(review, revision)));
     for (NewComment.Builder comment : prepared.getCommentsBuilderList()) {
       if (comment.getReplyToId() == 0) {
         CommentAnchor anchor =

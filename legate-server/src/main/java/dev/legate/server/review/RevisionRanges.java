@@ -3,11 +3,14 @@ package dev.legate.server.review;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
@@ -24,7 +27,24 @@ public final class RevisionRanges {
   private final Cache<CacheKey, CommitRange> cache =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
-  /** Returns the change that {@code revision} proposes. */
+  /**
+   * Returns the change that users see as {@code revision}. That of an open review's current
+   * revision follows the target, so it is what a merge would bring.
+   */
+  public CommitRange getRange(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    return getRange(snapshot.reader(), followTarget(snapshot, review, revision));
+  }
+
+  /** Returns what a comment or vote with {@code baseId} refers to; if it is empty, the upload. */
+  public CommitRange getEarlierRange(ReviewSnapshot snapshot, Revision revision, String baseId)
+      throws IOException {
+    return baseId.isEmpty()
+        ? getRange(snapshot.reader(), selectTargetTip(snapshot, revision, ""))
+        : new CommitRange(ObjectId.fromString(baseId), ObjectId.fromString(revision.getHeadId()));
+  }
+
+  /** Returns the change that {@code revision} proposes to the target tip that it names. */
   public CommitRange getRange(ObjectReader reader, Revision revision) throws IOException {
     ObjectId head = ObjectId.fromString(revision.getHeadId());
     if (!revision.getParentId().isEmpty()) {
@@ -40,6 +60,13 @@ public final class RevisionRanges {
     return range;
   }
 
+  /** Returns the commits of the review's current change, parents before children. */
+  public static List<RevCommit> listCommits(ReviewSnapshot snapshot, Review review)
+      throws IOException {
+    return listCommits(
+        snapshot.reader(), followTarget(snapshot, review, review.getCurrentRevision()));
+  }
+
   /** Returns the commits of {@code revision}, parents before children. */
   public static List<RevCommit> listCommits(ObjectReader reader, Revision revision)
       throws IOException {
@@ -52,6 +79,22 @@ public final class RevisionRanges {
       }
       return Lists.newArrayList(walk).reversed();
     }
+  }
+
+  /**
+   * Returns whether a merge would bring back the base of {@code earlier}, which the target lost.
+   */
+  public boolean hasLostBase(ReviewSnapshot snapshot, Review review, CommitRange earlier)
+      throws IOException {
+    ObjectId base = earlier.base();
+    Optional<ObjectId> tip = snapshot.findBranchTip(review.getTargetBranch());
+    // A review of one commit never brings its parent.
+    return Reviews.isOpen(review)
+        && !Reviews.isSingleCommit(review)
+        && base != null
+        && tip.isPresent()
+        && !earlier.equals(getRange(snapshot, review, review.getCurrentRevision()))
+        && !isAncestor(snapshot.reader(), base, tip.get());
   }
 
   /** Returns whether {@code ancestor} is {@code descendant} or reachable from it. */
@@ -82,6 +125,29 @@ public final class RevisionRanges {
     walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
     return removeAncestors(
         walk.getObjectReader(), Lists.newArrayList(walk).stream().map(RevCommit::copy).toList());
+  }
+
+  private static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    String tipId =
+        Reviews.isOpen(review)
+            ? snapshot.project().refs().getObjectId(Reviews.getTargetRef(review))
+            : review.getMergedOntoId();
+    boolean current = revision.getNumber() == review.getCurrentRevision().getNumber();
+    return selectTargetTip(snapshot, revision, current ? tipId : "");
+  }
+
+  /** A tip that a force push or a deletion dropped from the target is pruned after a while. */
+  private static Revision selectTargetTip(
+      ReviewSnapshot snapshot, Revision revision, String preferredId) throws IOException {
+    String currentId =
+        snapshot.findBranchTip(revision.getTargetBranch()).map(ObjectId::name).orElse("");
+    for (String tipId : List.of(preferredId, revision.getTargetTipId(), currentId)) {
+      if (!tipId.isEmpty() && snapshot.reader().has(ObjectId.fromString(tipId))) {
+        return revision.toBuilder().setTargetTipId(tipId).build();
+      }
+    }
+    return revision.toBuilder().setTargetTipId(revision.getHeadId()).build();
   }
 
   /** With equal or skewed commit times, JGit can return an ancestor of a merge base as another. */

@@ -1,0 +1,112 @@
+package dev.legate.core.review;
+
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.StatusReporter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which statuses of a review's head count for the rules of its target. */
+public final class RequiredStatuses {
+  /** A required status that is older than this many others must be reported again. */
+  private static final int MAX_SCANNED_COUNT = 10_000;
+
+  private RequiredStatuses() {}
+
+  /** Returns the logins that may report {@code context}, or none if every writer may. */
+  public static List<String> listReporters(ProtectionRule rule, String context) {
+    return rule.getStatusReportersList().stream()
+        .filter(reporter -> reporter.getContext().equalsIgnoreCase(context))
+        .map(StatusReporter::getLogin)
+        .distinct()
+        .toList();
+  }
+
+  /** {@code pusherLogins} has the review's author and the users who pushed to it. */
+  static List<MergeBlocker> listBlockers(ReviewView view, Review review, Set<String> pusherLogins) {
+    List<Requirement> requirements = new ArrayList<>();
+    for (ProtectionRule rule : view.project().listProtectionRules(Reviews.getTargetRef(review))) {
+      for (String context : rule.getRequiredStatusesList()) {
+        requirements.add(new Requirement(context, listReporters(rule, context), pusherLogins));
+      }
+    }
+    if (requirements.isEmpty()) {
+      return List.of();
+    }
+    List<Requirement> undecided = new ArrayList<>(requirements);
+    AtomicInteger scannedCount = new AtomicInteger();
+    view.project()
+        .tables()
+        .scan(
+            ReviewTables.STATUSES,
+            Key.of(Reviews.getHeadId(review)),
+            ScanOrder.DESCENDING,
+            status -> {
+              undecided.removeIf(requirement -> requirement.visitStatus(status));
+              return !undecided.isEmpty() && scannedCount.incrementAndGet() < MAX_SCANNED_COUNT;
+            });
+    if (scannedCount.get() == MAX_SCANNED_COUNT) {
+      undecided.forEach(requirement -> requirement.counted = null);
+    }
+    return requirements.stream()
+        .flatMap(requirement -> requirement.findBlocker().stream())
+        .distinct()
+        .toList();
+  }
+
+  private static final class Requirement {
+    private final String context;
+    private final List<String> reporters;
+    private final Set<String> pusherLogins;
+    private final Set<String> visitedLogins = new HashSet<>();
+    private @Nullable CommitStatus counted;
+
+    Requirement(String context, List<String> reporters, Set<String> pusherLogins) {
+      this.context = context;
+      this.reporters = reporters;
+      this.pusherLogins = pusherLogins;
+    }
+
+    /** Takes the next older status, and returns whether it decides the requirement. */
+    boolean visitStatus(CommitStatus status) {
+      String login = status.getCreator().getLogin();
+      boolean named = reporters.contains(login);
+      if (!status.getContext().equalsIgnoreCase(context)
+          || !(named || reporters.isEmpty())
+          || !visitedLogins.add(login)) {
+        return false;
+      }
+      counted = status;
+      // A pusher's success replaces only that pusher's own earlier statuses.
+      return named
+          || !pusherLogins.contains(login)
+          || status.getState() != CommitStatus.State.SUCCESS;
+    }
+
+    Optional<MergeBlocker> findBlocker() {
+      if (counted != null && counted.getState() == CommitStatus.State.SUCCESS) {
+        return Optional.empty();
+      }
+      String state =
+          counted == null
+              ? "is missing"
+              : "reports " + counted.getState().name().toLowerCase(Locale.ROOT);
+      String source =
+          counted == null ? String.join(" or ", reporters) : counted.getCreator().getLogin();
+      return Optional.of(
+          new MergeBlocker(
+              MergeBlocker.Kind.STATUS,
+              "the required status %s %s%s"
+                  .formatted(context, state, source.isEmpty() ? "" : " from " + source)));
+    }
+  }
+}

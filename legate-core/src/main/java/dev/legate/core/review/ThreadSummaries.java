@@ -1,0 +1,46 @@
+package dev.legate.core.review;
+
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.ThreadSummary;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** Keeps one small row for each thread, so that no command reads the thread's comments. */
+final class ThreadSummaries {
+  private ThreadSummaries() {}
+
+  static ThreadSummary getSummary(Tables tables, int number, long threadId) {
+    return tables
+        .find(ReviewTables.THREADS, Key.of(number).add(threadId))
+        .orElse(ThreadSummary.getDefaultInstance());
+  }
+
+  /** Counts a new inline comment. The result does not depend on the order of the calls. */
+  static void addComment(MutableTables tables, Comment comment) {
+    int number = comment.getReviewNumber();
+    ThreadSummary previous = getSummary(tables, number, comment.getThreadId());
+    ThreadSummary.Builder summary =
+        ThreadSummary.newBuilder().setCommentCount(previous.getCommentCount() + 1);
+    Stream.concat(previous.getParticipantsList().stream(), Stream.of(comment.getAuthor()))
+        .distinct()
+        .sorted(Comparator.comparingLong(ReviewUser::getId))
+        .limit(ReviewLimits.MAX_REVIEWER_COUNT)
+        .forEach(summary::addParticipants);
+    tables.put(ReviewTables.THREADS, Key.of(number).add(comment.getThreadId()), summary.build());
+  }
+
+  /** A resolution holds until the thread has a comment that the resolving site did not have. */
+  static boolean isResolved(Tables tables, int number, long threadId) {
+    return tables
+        .find(ReviewTables.RESOLUTIONS, Key.of(number).add(threadId))
+        .filter(ThreadResolution::getResolved)
+        .filter(resolution ->
+            resolution.getCommentCount() == getSummary(tables, number, threadId).getCommentCount())
+        .isPresent();
+  }
+}

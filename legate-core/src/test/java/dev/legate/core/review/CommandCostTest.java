@@ -1,0 +1,239 @@
+package dev.legate.core.review;
+
+import static dev.legate.core.TestSite.formatId;
+import static dev.legate.core.review.ReviewCommands.ASHA;
+import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.buildBranchPush;
+import static dev.legate.core.review.ReviewCommands.buildCommand;
+import static dev.legate.core.review.ReviewCommands.buildEdit;
+import static dev.legate.core.review.ReviewCommands.buildInlineComment;
+import static dev.legate.core.review.ReviewCommands.buildMerge;
+import static dev.legate.core.review.ReviewCommands.buildReply;
+import static dev.legate.core.review.ReviewCommands.buildStatus;
+import static dev.legate.core.review.ReviewCommands.buildUpload;
+import static dev.legate.core.review.ReviewCommands.buildVote;
+import static dev.legate.core.review.ReviewCommands.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.CommandCosts;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Command.KindCase;
+import dev.legate.core.proto.CommitStatus.State;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.TrimLog;
+import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.stream.ProjectSnapshots;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What one command reads is bounded, whatever the project has accumulated. */
+class CommandCostTest extends TwoSiteFixture {
+  private static final String BRANCH = "work";
+  private static final String SCOPE = "refs/heads/team";
+  private static final int HEAD = 4;
+
+  @Test
+  void costDoesNotGrowWithTheProject() {
+    CommandCosts costs = new Scenario(200).measureCommands();
+
+    costs.assertNoGreaterThan(new Scenario(2).measureCommands());
+    costs.assertCovers(
+        ReviewCommand.KindCase.values(), Set.of(ReviewCommand.KindCase.KIND_NOT_SET));
+    // From STORE_RECORD_PART on, these are steps of a large record or of work on a whole project.
+    costs.assertCovers(
+        KindCase.values(),
+        Set.of(
+            KindCase.KIND_NOT_SET,
+            KindCase.REVIEW,
+            KindCase.CATALOG,
+            KindCase.STORE_RECORD_PART,
+            KindCase.TRIM_LOG,
+            KindCase.PURGE_PROJECT,
+            KindCase.INSTALL_SNAPSHOT,
+            KindCase.RETIRE_SITE));
+  }
+
+  @Test
+  void largeReviewsLimitAnUploadAndAStepOfTrimming() {
+    UploadedCommit[] commits = new UploadedCommit[350];
+    for (int index = 0; index < commits.length; index++) {
+      commits[index] = createCommit(10 + index, "I" + index);
+      frankfurt.accept(buildUpload(commits[index].toBuilder().setBody("€".repeat(65_000)).build()));
+    }
+    assertThat(frankfurt.expectRefusal(buildUpload(commits), Code.INVALID).getMessage())
+        .contains("of stored data");
+
+    Command.Builder acknowledgement = frankfurt.buildAcknowledgement();
+    acknowledgement.getAcknowledgeBuilder().setPeer(bangalore.name);
+    frankfurt.accept(acknowledgement);
+    frankfurt.accept(
+        Command.newBuilder()
+            .setTrimLog(TrimLog.newBuilder().setPayloadsBeforeMillis(Long.MAX_VALUE)));
+    assertThat(frankfurt.view().log().state().getPayloadTrimmedPosition()).isBetween(1L, 50L);
+  }
+
+  @Test
+  void manyReviewsArePurgedOrReplacedInSteps() {
+    for (int index = 0; index < 11_000; index++) {
+      frankfurt.accept(frankfurt.buildUpload());
+    }
+    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(frankfurt);
+
+    ProjectSnapshotChunk first = ProjectSnapshots.readChunk(frankfurt.view(), null, 100);
+    Command.Builder second =
+        Command.newBuilder()
+            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), first, 100));
+    int attemptCount = 0;
+    do {
+      bangalore.accept(Command.newBuilder().setInstallSnapshot(first));
+      assertThat(bangalore.view().exists()).isFalse();
+    } while (++attemptCount < 10 && bangalore.apply(second).hasRefusal());
+    assertThat(attemptCount).isBetween(2, 9);
+    assertThat(new ReviewView(bangalore.view()).listNumbers()).isEmpty();
+
+    ReviewFeed feed = new ReviewFeed(frankfurt.store);
+    frankfurt.accept(Command.newBuilder().setPurgeProject(true));
+    assertThat(feed.listAfter(0, 20_000)).hasSize(1001);
+    for (int step = 0; step < 10; step++) {
+      frankfurt.accept(Command.newBuilder().setPurgeProject(true));
+    }
+    assertThat(feed.listAfter(0, 20_000)).hasSize(1);
+    assertThat(frankfurt.view().tables().isEmpty()).isTrue();
+  }
+
+  /** A project with {@code size} of everything that accumulates around one branch. */
+  private static final class Scenario extends TwoSiteFixture {
+    private final CommandCosts costs = new CommandCosts();
+    private final int number;
+    private final long threadId;
+
+    Scenario(int size) {
+      for (int index = 0; index < size; index++) {
+        frankfurt.accept(
+            buildEdit(
+                openReview(1000 + index),
+                ReviewEdit.newBuilder().setClosed(true).addAddedLabels("label" + index)));
+        frankfurt.accept(buildBranchPush(frankfurt, "other" + index, HEAD));
+        frankfurt.accept(frankfurt.buildUpload());
+      }
+      number = openReview(2);
+      threadId =
+          frankfurt.accept(buildInlineComment(BEN, number, "Why?")).getReviews(0).getCreatedIds(0);
+      for (int index = 0; index < size; index++) {
+        frankfurt.accept(frankfurt.buildPush(BRANCH, 2000 + index));
+        frankfurt.accept(buildReply(ASHA, number, threadId, "x".repeat(10_000)));
+        frankfurt.accept(buildStatus(BEN, HEAD, "ci", State.PENDING));
+      }
+      frankfurt.deliverTo(bangalore);
+    }
+
+    CommandCosts measureCommands() {
+      measureReviewCommands();
+      measureSiteCommands();
+      return costs;
+    }
+
+    private void measureReviewCommands() {
+      measure(command -> command.getProtectBuilder().setPattern("main").addRequiredStatuses("ci"));
+      measure(frankfurt, frankfurt.buildUpload());
+      measure(frankfurt, frankfurt.buildPush(BRANCH, 3));
+      measureOnReview(command ->
+          command.getAdvanceHeadBuilder().setOldHeadId(formatId(3)).setNewHeadId(formatId(HEAD)));
+      measure(frankfurt, buildReply(BEN, number, threadId, "Reply"));
+      measureOnReview(
+          command -> command.getEditCommentBuilder().setCommentId(threadId).setBody("Edited"));
+      measureOnReview(
+          command -> command.getResolveThreadBuilder().setThreadId(threadId).setResolved(true));
+      measureOnReview(command -> command.setDeleteCommentId(threadId));
+      measureOnReview(command -> command.getSetAttentionBuilder().setUser(BEN).setRequired(true));
+      measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
+      measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
+      measure(frankfurt, buildStatus(BEN, HEAD, "ci", State.SUCCESS));
+      measureOnReview(command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
+      ReviewView reviews = new ReviewView(frankfurt.view());
+      WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
+      measureOnReview(command -> command.setSubmitAutoMerge(stamp));
+      measureOnReview(command -> command.getCancelAutoMergeBuilder().setStamp(stamp));
+      measureOnReview(command -> command.setCancelAllAutoMerges(true));
+      measure(frankfurt, buildMerge(frankfurt, number, _ -> {}));
+      measureOnReview(command ->
+          command
+              .getCreateBuilder()
+              .setSourceBranch(BRANCH)
+              .getPropertiesBuilder()
+              .setTitle("Next")
+              .setTargetBranch("main"));
+      measure(frankfurt, frankfurt.buildPush(BRANCH, 0));
+    }
+
+    private void measureSiteCommands() {
+      measure(command -> command.setProtectDefaultBranch("other0"));
+      measure(command -> command.setUnprotectPattern("other0"));
+      measure(command -> command.setAddLfsObjects(true));
+      measure(command -> command.getGrantLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
+      measure(command -> command.getRecallScopesBuilder().addScopes(SCOPE));
+      measure(command -> command.getPlaceScopesBuilder().addScopes(SCOPE));
+      measure(
+          command -> command.getLendLeaseBuilder().setScope(SCOPE + "2").setSite(bangalore.name));
+      measure(bangalore, Command.newBuilder().setReleaseScope(SCOPE + "2"));
+      measure(command -> command.getPinLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
+      measure(command -> command.getReserveNumbersBuilder().setSite(bangalore.name).setCount(1000));
+      measure(command -> command.setSkipNumbersThrough(5000));
+      measure(command -> command.setAdoptIncarnation(true));
+      measure(command -> command.setClearStreamFault(true));
+      measure(command ->
+          command.getJoinSitesBuilder().addSites(frankfurt.name).addSites(bangalore.name));
+      measure(command -> command.getLocalWriteBuilder().addMutationsBuilder().setKey("key"));
+      measure(command -> command.getDequeueRescueNoticeBuilder().setSite(bangalore.name));
+      measure(command ->
+          command
+              .getPruneObjectsBuilder()
+              .setExpectedLogPosition(frankfurt.view().log().state().getPosition()));
+      frankfurt.accept(frankfurt.buildPush("other1", 5));
+      Command.Builder early = Command.newBuilder();
+      early.getForwardingBuilder().setSite(frankfurt.name);
+      early
+          .getApplyEarlyBuilder()
+          .addEncodedRecords(
+              frankfurt.buildDeliveries(bangalore).getFirst().getApplyRecord().getEncodedRecord());
+      costs.measure(bangalore, early);
+      measure(command -> command.setSetClosed(true));
+    }
+
+    private void measureOnReview(Consumer<ReviewCommand.Builder> setKind) {
+      measure(frankfurt, buildCommand(BEN, number, setKind));
+    }
+
+    private void measure(Consumer<Command.Builder> setKind) {
+      Command.Builder command = Command.newBuilder();
+      setKind.accept(command);
+      measure(frankfurt, command);
+    }
+
+    /** Also measures the delivery and the acknowledgement of the resulting records. */
+    private void measure(TestSite site, Command.Builder command) {
+      costs.measure(site, command);
+      measureDeliveries(frankfurt, bangalore);
+      measureDeliveries(bangalore, frankfurt);
+    }
+
+    private void measureDeliveries(TestSite sender, TestSite receiver) {
+      sender.buildDeliveries(receiver).forEach(delivery -> costs.measure(receiver, delivery));
+      costs.measure(sender, receiver.buildAcknowledgement());
+    }
+
+    private int openReview(int commit) {
+      return frankfurt.accept(buildBranchPush(frankfurt, BRANCH, commit)).getReviews(0).getNumber();
+    }
+  }
+}

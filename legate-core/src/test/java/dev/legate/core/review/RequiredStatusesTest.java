@@ -1,0 +1,59 @@
+package dev.legate.core.review;
+
+import static dev.legate.core.review.ReviewCommands.buildBranchPush;
+import static dev.legate.core.review.ReviewCommands.buildMerge;
+import static dev.legate.core.review.ReviewCommands.buildStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommitStatus.State;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ReviewUser;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Asha is the review's author, and Ben has pushed to it. */
+class RequiredStatusesTest extends TwoSiteFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "'', bot=FAILURE asha=SUCCESS, reports failure from bot",
+    "'', bot=PENDING ben=SUCCESS, reports pending from bot",
+    "'', bot=FAILURE asha=PENDING asha=SUCCESS, reports failure from bot",
+    "'', ben=FAILURE asha=SUCCESS, reports failure from ben",
+    "'', bot=SUCCESS ben=FAILURE, reports failure from ben",
+    "'', bot=FAILURE bot=SUCCESS, ''",
+    "'', bot=FAILURE chen=SUCCESS, ''",
+    "'', asha=FAILURE asha=SUCCESS, ''",
+    "bot, chen=SUCCESS, is missing from bot",
+    "bot, bot=FAILURE chen=SUCCESS, reports failure from bot",
+    "bot, bot=SUCCESS chen=FAILURE, ''",
+    "asha, bot=FAILURE asha=SUCCESS, ''"
+  })
+  void countsOnlyStatusesThatMayDecide(String reporter, String statuses, String expectedBlocker) {
+    ProtectionRule.Builder rule =
+        ProtectionRule.newBuilder().setPattern("main").addRequiredStatuses("ci");
+    if (!reporter.isEmpty()) {
+      rule.addStatusReportersBuilder().setContext("ci").setLogin(reporter);
+    }
+    frankfurt.accept(Command.newBuilder().setProtect(rule));
+    int number = frankfurt.accept(buildBranchPush(frankfurt, "work", 2)).getReviews(0).getNumber();
+    for (String status : Splitter.on(' ').split(statuses)) {
+      List<String> parts = Splitter.on('=').splitToList(status);
+      ReviewUser user = ReviewUser.newBuilder().setLogin(parts.getFirst()).build();
+      frankfurt.accept(buildStatus(user, 2, "CI", State.valueOf(parts.getLast())));
+    }
+
+    String message =
+        frankfurt
+            .apply(
+                buildMerge(
+                    frankfurt, number, merge -> merge.getTallyBuilder().addPusherLogins("ben")))
+            .getRefusal()
+            .getMessage();
+
+    assertThat(message.replaceFirst(".*the required status ci ", "")).isEqualTo(expectedBlocker);
+  }
+}
