@@ -85,7 +85,7 @@ groups:
         annotations:
           summary: "More than 1% of the requests at {{ $labels.site }} fail."
       - alert: LegateOverloaded
-        expr: rate(legate_git_admission_refusals_total[5m]) + rate(legate_cpu_refusals_total[5m]) + rate(legate_cluster_overloaded_total[5m]) > 0
+        expr: rate(legate_memory_refusals_total[5m]) + rate(legate_cpu_refusals_total[5m]) + rate(legate_cluster_overloaded_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -6,6 +6,7 @@ import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.io.CorruptDataException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -43,9 +44,10 @@ public final class DataDirectory {
    * node, the node's data is set aside, and the other nodes refill it.
    */
   public static NodeStore openStore(
-      NodeSettings settings, StorageConfig config, MeterRegistry meters) throws IOException {
+      NodeSettings settings, StorageConfig config, Admission admission, MeterRegistry meters)
+      throws IOException {
     try {
-      return NodeStore.open(settings.storeDirectory(), config, meters);
+      return NodeStore.open(settings.storeDirectory(), config, admission, meters);
     } catch (CorruptDataException e) {
       if (settings.seeds().size() < PlacementPlanner.REPLICA_COUNT) {
         throw e;
@@ -65,7 +67,7 @@ public final class DataDirectory {
           DurableFiles.syncDirectory(settings.dataDirectory());
         }
       }
-      return NodeStore.open(settings.storeDirectory(), config, meters);
+      return NodeStore.open(settings.storeDirectory(), config, admission, meters);
     }
   }
 }

@@ -11,6 +11,8 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -139,7 +141,10 @@ final class TestSite implements AutoCloseable {
 
   NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
-        settings.get(node), StorageConfig.defaults(), new SimpleMeterRegistry());
+        settings.get(node),
+        StorageConfig.defaults(),
+        new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+        new SimpleMeterRegistry());
   }
 
   void start(String... nodes) throws IOException {

@@ -3,7 +3,10 @@ package dev.legate.storage;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.storage.db.Database;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -61,9 +64,19 @@ final class DiskPacer implements AutoCloseable {
             this::tryAdjustRate, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  void acquireForMaintenance(int byteCount) {
-    maintenanceLimiter.acquire(Math.max(byteCount, 1));
-    maintenanceBytes.add(byteCount);
+  /** Returns a stream for maintenance that waits for the disk, and fails if it is interrupted. */
+  OutputStream throttle(OutputStream output) {
+    return new FilterOutputStream(output) {
+      @Override
+      public void write(byte[] source, int offset, int length) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("Maintenance is stopping");
+        }
+        maintenanceLimiter.acquire(Math.max(length, 1));
+        maintenanceBytes.add(length);
+        out.write(source, offset, length);
+      }
+    };
   }
 
   /**

@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.storage.cpu.CpuScheduler;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ObjectManifest;
 import java.io.IOException;
@@ -71,9 +70,9 @@ final class Maintenance implements AutoCloseable {
     this.resources = resources;
     this.shards = shards;
     this.scrubMarker = scrubMarker;
-    var budget = new MaintenanceBudget(resources.config(), pacer);
-    this.repacker = new Repacker(resources, budget);
-    this.scrubber = new Scrubber(resources, budget);
+
+    this.repacker = new Repacker(resources, pacer);
+    this.scrubber = new Scrubber(resources, pacer);
 
     if (!Files.exists(scrubMarker)) {
       MoreFiles.touch(scrubMarker);
@@ -155,7 +154,11 @@ final class Maintenance implements AutoCloseable {
   }
 
   private RepackPlan choosePlan(ObjectManifest manifest, boolean needsBitmaps) {
-    return RepackPlan.choose(manifest, resources.config().repackObjectCount(), needsBitmaps);
+    return RepackPlan.choose(
+        manifest,
+        resources.config().repackObjectCount(),
+        resources.getMaxRepackObjectCount(),
+        needsBitmaps);
   }
 
   private void scrubProject(ProjectObjects project) throws IOException {
@@ -184,10 +187,12 @@ final class Maintenance implements AutoCloseable {
             "maintenance of " + project,
             () -> {
               if (damagedProjects.contains(project)) {
-                scrubber.repair(project);
+                try (var _ = resources.transferJob().startTask()) {
+                  scrubber.repair(project);
+                }
                 damagedProjects.remove(project);
               }
-              try (var _ = CpuScheduler.shared().startTask(":maintenance")) {
+              try (var _ = resources.maintenanceJob().startTask()) {
                 repacker.repack(project, projectsNeedingBitmaps.contains(project));
               }
               if (!hasOutdatedBitmaps(project)) {

@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -21,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class NodeStore implements AutoCloseable {
 
   private static final String DATABASE_DIRECTORY = "database";
-  private static final Duration HEAP_BUDGET_TIMEOUT = Duration.ofMinutes(2);
+
   private static final byte[] FORMAT_VERSION_KEY = "format-version".getBytes(UTF_8);
 
   private final Path directory;
@@ -39,14 +38,15 @@ public final class NodeStore implements AutoCloseable {
   }
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
-  public static NodeStore open(Path directory, StorageConfig config, MeterRegistry meters)
+  public static NodeStore open(
+      Path directory, StorageConfig config, Admission admission, MeterRegistry meters)
       throws IOException {
     Path root = directory.toAbsolutePath().normalize();
     // Opened first, because its lock keeps a second process out of the directory.
     var database = new Database(root.resolve(DATABASE_DIRECTORY), config.databaseCacheBytes());
     try {
       requireKnownFormat(database, root);
-      var disk = new Disk(root, config.minimumFreeBytes());
+      var disk = new Disk(root, config.minimumFreeBytes(), admission);
       disk.syncParents(root.resolve(DATABASE_DIRECTORY));
       return new NodeStore(
           root,
@@ -55,7 +55,9 @@ public final class NodeStore implements AutoCloseable {
               database,
               disk,
               new ObjectCaches(config.objectCacheBytes()),
-              new HeapBudget(HeapBudget.DEFAULT_OBJECT_COUNT, HEAP_BUDGET_TIMEOUT),
+              admission,
+              admission.newJob("maintenance", config.maintenanceProcessors()),
+              admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk)));
     } catch (IOException | RuntimeException e) {
       database.close();

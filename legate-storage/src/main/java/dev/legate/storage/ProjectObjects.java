@@ -7,8 +7,8 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.ConnectivityCheck;
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
@@ -52,6 +52,7 @@ public final class ProjectObjects {
             shard.getDirectory().resolve(Long.toString(projectId)),
             shard.getResources().caches(),
             shard.getResources().disk(),
+            shard.getResources().admission(),
             () -> shard.getMaintenance().scheduleRepair(this),
             () -> shard.getMaintenance().scheduleBitmapsIfOutdated(this));
   }
@@ -83,18 +84,19 @@ public final class ProjectObjects {
     resources.disk().requireSpaceForUpload();
     Timer.Sample sample = Timer.start();
     ObjectPayload.Builder payload = newPayload();
-    HeapBudget.Reservation reservation = resources.heapBudget().newReservation();
+
     var staged = new StagedPack(source);
-    try (TieredObjectReader store = source.newReader()) {
+    try (TieredObjectReader store = source.newReader();
+        Reservation reservation = source.getTask().newReservation()) {
       var check = new ConnectivityCheck(reservation);
       PackReceiver.receive(staged, store, pack, resources.config().maxPackBytes(), check);
       check
           .findRequiredIds(source, store, staged, tips)
           .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
       sample.stop(resources.meters().ingests());
-      return new Quarantine(source, staged, reservation, payload.build());
+      return new Quarantine(source, staged, payload.build());
     } catch (IOException | RuntimeException e) {
-      reservation.close();
+
       staged.close();
       throw e;
     }
@@ -146,7 +148,8 @@ public final class ProjectObjects {
   public ObjectPayload buildClosure(Collection<? extends ObjectId> tips) throws IOException {
     ObjectPayload.Builder payload = newPayload();
     if (!tips.isEmpty()) {
-      try (var builder = new PackBuilder(source)) {
+      try (var _ = shard.getResources().transferJob().startTask();
+          var builder = new PackBuilder(source)) {
         builder.addReachable(tips);
         payload.addFiles(
             PackFiles.toStoredFile(
@@ -158,7 +161,8 @@ public final class ProjectObjects {
 
   /** Writes every object as one Git pack, for the repair of another node. */
   public void writeAllObjects(OutputStream output) throws IOException {
-    try (var _ = shard.suspendFileDeletion();
+    try (var _ = shard.getResources().transferJob().startTask();
+        var _ = shard.suspendFileDeletion();
         var builder = new PackBuilder(source)) {
       for (ObjectId id : Inventory.take(this).listAllIds()) {
         builder.add(id);
@@ -172,7 +176,9 @@ public final class ProjectObjects {
    * result at once: the next record invalidates it.
    */
   public Optional<PruneObjects> planPrune() throws IOException {
-    return PrunePlanner.plan(this);
+    try (var _ = shard.getResources().maintenanceJob().startTask()) {
+      return PrunePlanner.plan(this);
+    }
   }
 
   @Override

@@ -38,6 +38,7 @@ final class PrunePlanner {
   private static final int MAX_OBJECT_COUNT = 40_000;
 
   private static final int MAX_CATCH_UP_ROUNDS = 10;
+  private static final int HEAP_BYTES_PER_OBJECT = 80;
 
   private final ProjectObjects project;
   private final TieredObjectReader reader;
@@ -64,10 +65,12 @@ final class PrunePlanner {
     }
     // The objects of a project snapshot arrive before its refs.
     if (inventory.log().getNextSnapshotChunk() > 0
-        || !RepackPlan.fitsInHeap(inventory.manifest())) {
+        || RepackPlan.countObjects(inventory.manifest())
+            > project.getShard().getResources().getMaxRepackObjectCount()) {
       return Optional.empty();
     }
     try (TieredObjectReader reader = project.getSource().newReader()) {
+      reader.reserveHeap(HEAP_BYTES_PER_OBJECT * RepackPlan.countObjects(inventory.manifest()));
       return new PrunePlanner(project, reader)
           .selectUnreachable(candidates, inventory.log(), maxObjectCount);
     }

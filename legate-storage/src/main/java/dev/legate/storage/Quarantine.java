@@ -1,7 +1,6 @@
 package dev.legate.storage;
 
 import dev.legate.core.proto.ObjectPayload;
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
@@ -12,18 +11,15 @@ import org.jspecify.annotations.Nullable;
 public final class Quarantine implements AutoCloseable {
   private final ObjectSource source;
   private final StagedPack pack;
-  private final HeapBudget.Reservation reservation;
+
   private final ObjectPayload requirements;
   private @Nullable ObjectPayload payload;
 
-  Quarantine(
-      ObjectSource source,
-      StagedPack pack,
-      HeapBudget.Reservation reservation,
-      ObjectPayload requirements) {
+  Quarantine(ObjectSource source, StagedPack pack, ObjectPayload requirements) {
+
     this.source = source;
     this.pack = pack;
-    this.reservation = reservation;
+
     this.requirements = requirements;
   }
 
@@ -47,7 +43,7 @@ public final class Quarantine implements AutoCloseable {
 
   @Override
   public void close() {
-    reservation.close();
+
     pack.close();
   }
 }

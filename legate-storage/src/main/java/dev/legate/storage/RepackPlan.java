@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import java.util.ArrayList;
@@ -36,7 +35,10 @@ sealed interface RepackPlan {
 
   /** Without {@code needsBitmaps}, a full repack waits until the project has doubled. */
   static RepackPlan choose(
-      ObjectManifest manifest, int objectCountThreshold, boolean needsBitmaps) {
+      ObjectManifest manifest,
+      int objectCountThreshold,
+      long maxObjectCount,
+      boolean needsBitmaps) {
     List<PackInfo> newerPacks = new ArrayList<>();
     long hotWeight = manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
     long newerWeight = hotWeight;
@@ -57,7 +59,8 @@ sealed interface RepackPlan {
             && (needsBitmaps
                 ? hasDoubled || newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight
                 : hasDoubled && newerWeight >= objectCountThreshold * UNREAD_WEIGHT_FACTOR);
-    if ((outgrown || manifest.getTombstoneCount() > 0) && fitsInHeap(manifest)) {
+    if ((outgrown || manifest.getTombstoneCount() > 0)
+        && countObjects(manifest) <= maxObjectCount) {
       return new Full();
     }
     if (manifest.getHotObjectCount() < objectCountThreshold
@@ -69,12 +72,8 @@ sealed interface RepackPlan {
       // Merging many large packs at once rewrites their bytes less often.
       newerPacks.removeIf(pack -> pack.getSize() >= MAX_HOT_BYTES);
     }
-    List<PackInfo> merged = selectSmallest(newerPacks, hotWeight);
+    List<PackInfo> merged = selectSmallest(newerPacks, hotWeight, maxObjectCount);
     return merged.isEmpty() && hotWeight == 0 ? new None() : new Incremental(merged);
-  }
-
-  static boolean fitsInHeap(ObjectManifest manifest) {
-    return countObjects(manifest) <= HeapBudget.DEFAULT_OBJECT_COUNT;
   }
 
   /** Returns an upper bound: packs can overlap. */
@@ -87,7 +86,8 @@ sealed interface RepackPlan {
   }
 
   /** Returns the fewest packs to merge so that each other pack weighs twice all smaller ones. */
-  private static List<PackInfo> selectSmallest(List<PackInfo> packs, long hotWeight) {
+  private static List<PackInfo> selectSmallest(
+      List<PackInfo> packs, long hotWeight, long maxObjectCount) {
     List<PackInfo> ascending =
         packs.stream().sorted(Comparator.comparingLong(RepackPlan::getWeight)).toList();
     int count = 0;
@@ -96,7 +96,7 @@ sealed interface RepackPlan {
     for (int index = 0; index < ascending.size(); index++) {
       PackInfo pack = ascending.get(index);
       objectCount += pack.getObjectCount();
-      if (getWeight(pack) < 2 * smallerWeight && objectCount <= HeapBudget.DEFAULT_OBJECT_COUNT) {
+      if (getWeight(pack) < 2 * smallerWeight && objectCount <= maxObjectCount) {
         count = index + 1;
       }
       smallerWeight += getWeight(pack);

@@ -1,7 +1,6 @@
 package dev.legate.storage;
 
 import com.google.common.collect.Lists;
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.proto.ObjectManifest;
@@ -22,34 +21,34 @@ final class Repacker {
   private static final int DELETION_BATCH_SIZE = 128;
 
   private final NodeResources resources;
-  private final MaintenanceBudget budget;
+  private final DiskPacer pacer;
 
   /** Leaves a thread for incremental repacks. */
   private final Semaphore fullRepackPermit = new Semaphore(1);
 
-  Repacker(NodeResources resources, MaintenanceBudget budget) {
+  Repacker(NodeResources resources, DiskPacer pacer) {
     this.resources = resources;
-    this.budget = budget;
+    this.pacer = pacer;
   }
 
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
   void repack(ProjectObjects project, boolean needsBitmaps) throws IOException {
     ObjectManifest manifest = project.getSource().tables().getManifest();
-    try (HeapBudget.Reservation reservation = resources.heapBudget().newReservation()) {
-      switch (RepackPlan.choose(manifest, resources.config().repackObjectCount(), needsBitmaps)) {
-        case RepackPlan.None _ -> {}
-        case RepackPlan.Incremental(List<PackInfo> packs) -> {
-          reservation.require(RepackPlan.countObjects(packs));
-          repackIncrementally(project, packs);
-        }
-        case RepackPlan.Full _ -> {
-          if (fullRepackPermit.tryAcquire()) {
-            try {
-              reservation.require(RepackPlan.countObjects(manifest));
-              repackFully(project);
-            } finally {
-              fullRepackPermit.release();
-            }
+
+    switch (RepackPlan.choose(
+        manifest,
+        resources.config().repackObjectCount(),
+        resources.getMaxRepackObjectCount(),
+        needsBitmaps)) {
+      case RepackPlan.None _ -> {}
+      case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
+      case RepackPlan.Full _ -> {
+        if (fullRepackPermit.tryAcquire()) {
+          try {
+
+            repackFully(project);
+          } finally {
+            fullRepackPermit.release();
           }
         }
       }
@@ -60,7 +59,7 @@ final class Repacker {
     Timer.Sample sample = Timer.start();
     Inventory inventory = Inventory.take(project);
     List<PackInfo> outputs = new ArrayList<>();
-    try (var builder = new PackBuilder(preloadHotObjects(project), budget.newThrottlingMonitor())) {
+    try (var builder = new PackBuilder(preloadHotObjects(project))) {
       for (ObjectId id : inventory.listIds(inputs)) {
         builder.add(id);
       }
@@ -77,13 +76,13 @@ final class Repacker {
     ObjectSource source = preloadHotObjects(project);
     List<PackInfo> outputs = new ArrayList<>();
     // Review refs stay out of this pack, so that a default clone can be served as a copy of it.
-    try (var builder = new PackBuilder(source, budget.newThrottlingMonitor())) {
+    try (var builder = new PackBuilder(source)) {
       builder.optimizeForFetches();
       builder.addReachable(inventory.tips());
       publishUnlessEmpty(builder, PackInfo.Kind.REACHABLE, outputs);
     }
     List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
-    try (var builder = new PackBuilder(source, budget.newThrottlingMonitor())) {
+    try (var builder = new PackBuilder(source)) {
       for (ObjectId id : inventory.listAllIds()) {
         if (!reachable.contains(id)) {
           builder.add(id);
@@ -104,7 +103,7 @@ final class Repacker {
   private void publishUnlessEmpty(PackBuilder builder, PackInfo.Kind kind, List<PackInfo> outputs)
       throws IOException {
     if (!builder.isEmpty()) {
-      outputs.add(builder.publish(kind, budget::throttle));
+      outputs.add(builder.publish(kind, pacer::throttle));
     }
   }
 

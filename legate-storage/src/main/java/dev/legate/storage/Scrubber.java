@@ -1,7 +1,6 @@
 package dev.legate.storage;
 
 import dev.legate.core.proto.StoredFile;
-import dev.legate.storage.ingest.HeapBudget;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.io.Spool;
@@ -27,12 +26,12 @@ final class Scrubber {
   private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
 
   private final NodeResources resources;
-  private final MaintenanceBudget budget;
+  private final DiskPacer pacer;
   private volatile @Nullable RepairSource repairSource;
 
-  Scrubber(NodeResources resources, MaintenanceBudget budget) {
+  Scrubber(NodeResources resources, DiskPacer pacer) {
     this.resources = resources;
-    this.budget = budget;
+    this.pacer = pacer;
   }
 
   void setRepairSource(RepairSource repairSource) {
@@ -54,7 +53,7 @@ final class Scrubber {
             .meters()
             .scrubbedBytes()
             .increment(
-                (double) content.transferTo(budget.throttle(OutputStream.nullOutputStream())));
+                (double) content.transferTo(pacer.throttle(OutputStream.nullOutputStream())));
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -116,9 +115,7 @@ final class Scrubber {
     PackInfo replacement;
     try (Spool copy = resources.disk().newFileSpool();
         ObjectReader store = source.newReader();
-        var pack = new StagedPack(source);
-        HeapBudget.Reservation reservation = resources.heapBudget().newReservation()) {
-      reservation.require(RepackPlan.countObjects(source.tables().getManifest()));
+        var pack = new StagedPack(source)) {
       requireRepairSource()
           .copyAllObjects(
               shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), copy);

@@ -39,7 +39,7 @@ public final class ShardSnapshot implements AutoCloseable {
   }
 
   public KeyValueReader reader() {
-    return view.newReader(keyspaces.state());
+    return new MeteredReader(view.newReader(keyspaces.state()), shard.getResources().admission());
   }
 
   public LogPosition position() {

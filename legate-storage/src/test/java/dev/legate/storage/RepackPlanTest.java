@@ -23,7 +23,7 @@ class RepackPlanTest {
               .setObjectCount(1)
               .setSha256("pack-" + manifest.getPacksCount()));
     }
-    if (RepackPlan.choose(manifest.build(), 512, /* needsBitmaps= */ false)
+    if (RepackPlan.choose(manifest.build(), 512, Long.MAX_VALUE, /* needsBitmaps= */ false)
         instanceof RepackPlan.Incremental(List<PackInfo> merged)) {
       List<PackInfo> kept =
           manifest.getPacksList().stream().filter(pack -> !merged.contains(pack)).toList();
@@ -36,7 +36,7 @@ class RepackPlanTest {
                   .setSize(merged.stream().mapToLong(PackInfo::getSize).sum()));
     }
 
-    assertThat(RepackPlan.choose(manifest.build(), 512, /* needsBitmaps= */ false))
+    assertThat(RepackPlan.choose(manifest.build(), 512, Long.MAX_VALUE, /* needsBitmaps= */ false))
         .isEqualTo(new RepackPlan.None());
     assertThat(manifest.getPacksCount()).isLessThanOrEqualTo(20);
   }

@@ -86,7 +86,7 @@ class RepackTest extends StoreFixture {
     node.repackIncrementally();
     node.close();
     node = new TestNode(node.directory, TestNode.createConfig(1L << 30, 0, 1));
-    assertThat(RepackPlan.choose(node.getManifest(), 1, /* needsBitmaps= */ false))
+    assertThat(RepackPlan.choose(node.getManifest(), 1, Long.MAX_VALUE, /* needsBitmaps= */ false))
         .isEqualTo(new RepackPlan.None());
 
     node.verifyClone(tip);

@@ -14,6 +14,8 @@ import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.OutgoingPack;
@@ -40,6 +42,7 @@ final class TestNode implements AutoCloseable {
   private static final int SHARD_ID = 1;
 
   final Path directory;
+  final Admission admission = new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry());
   final NodeStore store;
   final ShardStore shard;
   final ProjectObjects objects;
@@ -52,7 +55,7 @@ final class TestNode implements AutoCloseable {
 
   TestNode(Path directory, StorageConfig config) throws IOException {
     this.directory = directory;
-    store = NodeStore.open(directory, config, new SimpleMeterRegistry());
+    store = NodeStore.open(directory, config, admission, new SimpleMeterRegistry());
     shard = store.openShard(SHARD_ID);
     objects = shard.objects(PROJECT_ID);
     if (!getView().exists()) {

@@ -6,6 +6,8 @@ import dev.legate.cli.CommandException;
 import dev.legate.server.config.ConfigException;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +35,10 @@ final class ConfigOption {
   static NodeStore openStore(NodeConfig config) {
     try {
       return NodeStore.open(
-          config.toNodeSettings().storeDirectory(), config.storage(), new SimpleMeterRegistry());
+          config.toNodeSettings().storeDirectory(),
+          config.storage(),
+          new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+          new SimpleMeterRegistry());
     } catch (IOException | UncheckedIOException e) {
       throw new CommandException(
           "Cannot open %s; node %s must be stopped first: %s"

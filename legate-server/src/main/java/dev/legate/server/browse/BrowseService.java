@@ -1,8 +1,10 @@
 package dev.legate.server.browse;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.git.RefFormat;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.time.Duration;
@@ -241,7 +243,7 @@ public final class BrowseService {
 
   private static @Nullable ObjectId resolveObjectId(Repository repository, String revision)
       throws IOException {
-    if (ObjectId.isId(revision)) {
+    if (RefFormat.isObjectId(revision)) {
       return ObjectId.fromString(revision);
     }
     if (!Repository.isValidRefName(Constants.R_HEADS + revision)) {
@@ -258,7 +260,9 @@ public final class BrowseService {
     if (ref != null) {
       return ref.getObjectId();
     }
-    if (revision.length() < MIN_ABBREVIATION_LENGTH || !AbbreviatedObjectId.isId(revision)) {
+    if (revision.length() < MIN_ABBREVIATION_LENGTH
+        || !RefFormat.isObjectId(
+            Strings.padEnd(revision, Constants.OBJECT_ID_STRING_LENGTH, '0'))) {
       return null;
     }
     try (ObjectReader reader = repository.newObjectReader()) {

@@ -112,6 +112,6 @@ public final class ClusterRoutes {
   private void createBackup(RequestContext request) throws IOException {
     logger.info("{} started a backup", request.principal().login());
     request.http().contentType("application/zip");
-    backups.writeTo(request.http().res().getOutputStream());
+    backups.writeTo(request.openBinaryResponse());
   }
 }

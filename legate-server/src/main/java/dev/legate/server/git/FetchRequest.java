@@ -54,7 +54,7 @@ final class FetchRequest {
   }
 
   static ObjectId parseId(String key, String value) {
-    if (!ObjectId.isId(value)) {
+    if (!RefFormat.isObjectId(value)) {
       throw createProtocolError("%s %s is not an object ID".formatted(key, value));
     }
     return ObjectId.fromString(value);

@@ -2,6 +2,7 @@ package dev.legate.server.git;
 
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;
 import dev.legate.storage.fetch.ShallowUpdate;
@@ -27,7 +28,7 @@ record FetchResponder(
     ProjectHandle project,
     RefListing listing,
     Supplier<Repository> repositories,
-    AdmissionControl.Transfer transfer) {
+    Task task) {
   /** A small fetch does not allocate the largest packet buffer. */
   private static final int SMALL_PACKET_BYTES = 8 << 10;
 
@@ -93,14 +94,15 @@ record FetchResponder(
     OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
     int packetBytes = pack == null ? maxPacketBytes : Math.min(maxPacketBytes, SMALL_PACKET_BYTES);
     if (pack == null) {
-      if (planner.listCommonCommits().isEmpty()) {
-        transfer.admitClone();
-      }
+
       pack = planner.planPack(filter, isThin);
     }
     if (request.hasArgument("include-tag")) {
       addTags(planner, pack);
     }
+    // Sending takes as long as the client likes.
+    planner.discardCommitGraph();
+    task.getWorkingSet().clear();
     PacketLineOut packets = PacketLines.newWriter(output);
     for (String line : announcement) {
       packets.writeString(line);
@@ -156,7 +158,7 @@ record FetchResponder(
     try (Repository repository = repositories.get()) {
       for (String name : request.listValues("deepen-not")) {
         Ref ref = repository.findRef(name);
-        if (ObjectId.isId(name)) {
+        if (RefFormat.isObjectId(name)) {
           tips.add(ObjectId.fromString(name));
         } else if (ref != null && ref.getObjectId() != null) {
           tips.add(ref.getObjectId());

@@ -8,8 +8,10 @@ import dev.legate.core.RefusedException;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
-import dev.legate.server.git.AdmissionControl.Transfer;
 import dev.legate.storage.LegateRepository;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.Reservation;
+import dev.legate.storage.admission.Task;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,18 +22,21 @@ import org.eclipse.jgit.lib.Repository;
 
 /** Serves {@code git-upload-pack} on any transport, on a node that holds the project. */
 public final class FetchService {
+  /** An argument is held as a line, as an object ID and as a node of the commit graph. */
+  private static final int REQUEST_HEAP_BYTES_PER_BYTE = 6;
+
   private final SiteCluster cluster;
   private final Federation federation;
   private final RefListingCache listings;
   private final ResponseCache responses;
-  private final AdmissionControl admission;
+  private final Admission admission;
 
   FetchService(
       SiteCluster cluster,
       Federation federation,
       RefListingCache listings,
       ResponseCache responses,
-      AdmissionControl admission) {
+      Admission admission) {
     this.cluster = cluster;
     this.federation = federation;
     this.listings = listings;
@@ -60,9 +65,8 @@ public final class FetchService {
       FetchAdvertiser.writeV2Capabilities(output);
       return;
     }
-    try (Transfer transfer = admission.admit(access.principal().login());
-        ProjectHandle project = cluster.read(access.projectId())) {
-      newAdvertiser(access, project, new PacedOutputStream(output)).writeV0Refs(stateless);
+    try (ProjectHandle project = cluster.read(access.projectId())) {
+      newAdvertiser(access, project, output).writeV0Refs(stateless);
     }
   }
 
@@ -71,10 +75,12 @@ public final class FetchService {
       ProjectAccess access,
       ProtocolVersion version,
       boolean stateless,
-      InputStream input,
+      InputStream client,
       OutputStream output)
       throws IOException {
-    try {
+    Task task = admission.getCurrentTask();
+    try (Reservation reservation = task.newReservation()) {
+      InputStream input = reservation.meterInput(client, REQUEST_HEAP_BYTES_PER_BYTE);
       if (version == ProtocolVersion.V0) {
         serveV0(access, stateless, input, output);
         return false;
@@ -89,54 +95,53 @@ public final class FetchService {
       PacketLines.newWriter(output)
           .writeString("ERR " + PacketLines.sanitize(String.valueOf(e.getMessage())) + "\n");
       return false;
+    } finally {
+      task.getWorkingSet().clear();
     }
   }
 
   private void serveV0(
       ProjectAccess access, boolean stateless, InputStream input, OutputStream output)
       throws IOException {
-    try (Transfer transfer = admission.admit(access.principal().login())) {
-      var session = new V0FetchSession(stateless, input, new PacedOutputStream(output));
-      Optional<FetchRequest> request = session.readRequest();
-      if (request.isPresent()) {
-        try (ProjectHandle project = cluster.read(access.projectId())) {
-          session.writeResponse(
-              new FetchResponder(
-                  request.get(),
-                  project,
-                  listings.get(project),
-                  () -> openRepository(access, project),
-                  transfer));
-        }
+
+    var session = new V0FetchSession(stateless, input, output);
+    Optional<FetchRequest> request = session.readRequest();
+    if (request.isPresent()) {
+      try (ProjectHandle project = cluster.read(access.projectId())) {
+        session.writeResponse(
+            new FetchResponder(
+                request.get(),
+                project,
+                listings.get(project),
+                () -> openRepository(access, project),
+                admission.getCurrentTask()));
       }
     }
   }
 
   private void serveV2(ProjectAccess access, FetchCommand command, OutputStream output)
       throws IOException {
-    try (Transfer transfer = admission.admit(access.principal().login());
-        ProjectHandle project = cluster.read(access.projectId())) {
+    try (ProjectHandle project = cluster.read(access.projectId())) {
       switch (command.name()) {
-        case "ls-refs" ->
-            newAdvertiser(access, project, new PacedOutputStream(output)).writeV2Refs(command);
-        case "fetch" -> fetch(access, project, command, transfer, new PacedOutputStream(output));
+        case "ls-refs" -> newAdvertiser(access, project, output).writeV2Refs(command);
+        case "fetch" -> fetch(access, project, command, output);
         default -> throw PacketLines.createProtocolError("unknown command " + command.name());
       }
     }
   }
 
   private void fetch(
-      ProjectAccess access,
-      ProjectHandle project,
-      FetchCommand command,
-      Transfer transfer,
-      OutputStream output)
+      ProjectAccess access, ProjectHandle project, FetchCommand command, OutputStream output)
       throws IOException {
     FetchRequest request = new FetchRequest(command);
     RefListing listing = listings.get(project);
     ResponseCache.Producer producer =
         new FetchResponder(
-                request, project, listing, () -> openRepository(access, project), transfer)
+                request,
+                project,
+                listing,
+                () -> openRepository(access, project),
+                admission.getCurrentTask())
             ::writeTo;
     // These responses depend on the present refs and objects; any other only on the annotated tags.
     if (Stream.of("deepen-not", "deepen-relative", "wait-for-done")
@@ -150,7 +155,7 @@ public final class FetchService {
               .putLong(listing.computeTagDigest())
               .putBytes(command.encode())
               .hash();
-      responses.write(key, output, producer);
+      responses.write(key, admission.getCurrentTask(), output, producer);
     }
   }
 

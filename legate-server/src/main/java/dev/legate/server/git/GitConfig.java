@@ -2,50 +2,55 @@ package dev.legate.server.git;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.legate.storage.cpu.CpuScheduler;
+import dev.legate.storage.admission.AdmissionConfig;
 import java.time.Duration;
 
 /**
- * Limits on the Git requests of one node.
+ * Limits on the requests of one node.
  *
- * @param maxRequests pushes and fetches in progress, beyond which more are refused
- * @param maxRequestsPerUser the same limit for one user
+ * @param maxRequestsPerUser requests of one user in progress, beyond which more are refused
  * @param bulkThreads processors that long computations may use together
  * @param targetUtilization fraction of the processors beyond which long computations and floods are
  *     slowed while other users are active
- * @param maxClones clones in progress; each holds memory for its objects
- * @param queueTimeout how long a clone waits to become one of them
+ * @param queueTimeout how long a request waits for memory, or for its user's earlier requests
  * @param cacheBytes heap for ref advertisements and for responses to repeated fetches
  */
 public record GitConfig(
-    int maxRequests,
     int maxRequestsPerUser,
     int bulkThreads,
     double targetUtilization,
-    int maxClones,
     Duration queueTimeout,
     long cacheBytes) {
   public GitConfig {
-    checkPositive("maxRequests", maxRequests);
+
     checkPositive("maxRequestsPerUser", maxRequestsPerUser);
     checkPositive("bulkThreads", bulkThreads);
     checkArgument(
         targetUtilization > 0 && targetUtilization <= 1,
         "targetUtilization=%s must be above 0 and at most 1",
         targetUtilization);
-    checkPositive("maxClones", maxClones);
   }
 
   public static GitConfig defaults() {
-    Runtime runtime = Runtime.getRuntime();
+    AdmissionConfig admission = AdmissionConfig.defaults();
     return new GitConfig(
-        1024,
-        128,
-        runtime.availableProcessors(),
-        CpuScheduler.DEFAULT_TARGET_UTILIZATION,
-        32,
-        Duration.ofSeconds(60),
-        runtime.maxMemory() / 8);
+        admission.maxRequestsPerUser(),
+        admission.maxPacedProcessors(),
+        admission.targetUtilization(),
+        admission.queueTimeout(),
+        Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  public AdmissionConfig toAdmissionConfig() {
+    AdmissionConfig defaults = AdmissionConfig.defaults();
+    return new AdmissionConfig(
+        defaults.memoryBytes(),
+        maxRequestsPerUser,
+        defaults.foregroundRequestsPerUser(),
+        bulkThreads,
+        targetUtilization,
+        queueTimeout,
+        defaults.stallTimeout());
   }
 
   private static void checkPositive(String name, int value) {

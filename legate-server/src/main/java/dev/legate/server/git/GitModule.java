@@ -6,11 +6,10 @@ import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
-import dev.legate.storage.cpu.CpuScheduler;
-import io.micrometer.core.instrument.FunctionCounter;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 
-/** Wires pushes and fetches, which share their admission control and their ref listings. */
+/** Wires pushes and fetches, which share their ref listings. */
 public final class GitModule {
   private final PushService pushes;
   private final FetchService fetches;
@@ -22,17 +21,8 @@ public final class GitModule {
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
+      Admission admission,
       MeterRegistry meters) {
-    CpuScheduler.shared().configure(config.bulkThreads(), config.targetUtilization());
-    FunctionCounter.builder(
-            "legate.cpu.paced.seconds",
-            CpuScheduler.shared(),
-            scheduler -> scheduler.getTotalDelay().toMillis() / 1e3)
-        .register(meters);
-    FunctionCounter.builder(
-            "legate.cpu.refusals", CpuScheduler.shared(), CpuScheduler::getRefusalCount)
-        .register(meters);
-    AdmissionControl admission = new AdmissionControl(config, meters);
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
     pushes =

@@ -125,7 +125,9 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
 
     private static RefCommand parseCommand(String line) {
       List<String> fields = Splitter.on(' ').limit(3).splitToList(line);
-      if (fields.size() != 3 || !ObjectId.isId(fields.get(0)) || !ObjectId.isId(fields.get(1))) {
+      if (fields.size() != 3
+          || !RefFormat.isObjectId(fields.get(0))
+          || !RefFormat.isObjectId(fields.get(1))) {
         throw createProtocolError("malformed push: expected OLD-ID NEW-ID NAME, found " + line);
       }
       return new RefCommand(

@@ -14,6 +14,7 @@ import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.Quarantine;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,9 @@ public final class PushService {
   /** Git reads the response only after it has sent its whole pack, even a refused one. */
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A ref update is held as a line, a command, a result and a line of the report. */
+  private static final int COMMAND_HEAP_BYTES_PER_BYTE = 10;
+
   private final SiteCluster cluster;
   private final Federation federation;
   private final ReviewUploads uploads;
@@ -44,7 +48,7 @@ public final class PushService {
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final PushAttempts attempts;
-  private final AdmissionControl admission;
+  private final Admission admission;
   private final Timer acceptedPushes;
   private final Timer rejectedPushes;
 
@@ -55,7 +59,7 @@ public final class PushService {
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
       RefListingCache listings,
-      AdmissionControl admission,
+      Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
@@ -93,14 +97,19 @@ public final class PushService {
       throws IOException {
     access.require(Permission.WRITE);
     Timer.Sample sample = Timer.start();
-    PushRequest request = PushRequest.read(input);
+    PushRequest request =
+        PushRequest.read(
+            admission
+                .getCurrentTask()
+                .newReservation()
+                .meterInput(input, COMMAND_HEAP_BYTES_PER_BYTE));
     if (request.commands().isEmpty()) {
       return;
     }
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);
     boolean canRefuseCopies = !origin.mayBeRepeat();
-    try (var _ = admission.admit(access.principal().login())) {
+    try {
       runOptimistically(
           access.projectId(),
           !request.mayUploadReview() && !origin.mayBeRepeat(),
@@ -165,6 +174,7 @@ public final class PushService {
       if (quarantine != null) {
         template.setObjects(quarantine.payload());
       }
+      admission.getCurrentTask().beginWrite();
       // No HTTP proxy repeats a request once its response has begun.
       output.flush();
       var reporter = new OutcomeReporter(push, project.view(), federation);

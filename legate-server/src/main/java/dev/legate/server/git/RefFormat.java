@@ -1,6 +1,7 @@
 package dev.legate.server.git;
 
 import com.google.common.base.CharMatcher;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 
 /** The rules of git-check-ref-format(1). */
@@ -13,5 +14,10 @@ public final class RefFormat {
     return Repository.isValidRefName(name)
         && !name.contains(".lock/")
         && CharMatcher.javaIsoControl().matchesNoneOf(name);
+  }
+
+  /** JGit's own check reads only the low byte of each character, and its parser then fails. */
+  public static boolean isObjectId(String text) {
+    return ObjectId.isId(text) && CharMatcher.ascii().matchesAllOf(text);
   }
 }

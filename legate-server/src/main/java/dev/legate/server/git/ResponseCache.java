@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
+import dev.legate.storage.admission.Reservation;
+import dev.legate.storage.admission.Task;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -11,13 +13,16 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 
 /** Lets identical fetches, such as those of many CI jobs for one commit, share one computation. */
 final class ResponseCache {
   private static final Duration TIME_TO_LIVE = Duration.ofSeconds(30);
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int BLOCK_BYTES = 64 << 10;
+
+  /** The request that computes a response may be queued behind others of its own user. */
+  private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(5);
 
   @FunctionalInterface
   interface Producer {
@@ -30,9 +35,6 @@ final class ResponseCache {
   private final long maxResponseBytes;
   private final Counter hits;
 
-  /** Bytes that responses in progress may still buffer. */
-  private final AtomicLong bufferBudget;
-
   ResponseCache(long maxBytes, MeterRegistry meters) {
     maxResponseBytes = Math.min(maxBytes / 4, 256 << 20);
     responses =
@@ -43,39 +45,45 @@ final class ResponseCache {
             .<HashCode, Optional<ByteString>>weigher(
                 (_, response) -> ENTRY_OVERHEAD_BYTES + response.map(ByteString::size).orElse(0))
             .buildAsync();
-    bufferBudget = new AtomicLong(maxBytes);
+
     hits = meters.counter("legate.git.fetch.cache.hits");
   }
 
   /**
    * Writes the response for {@code key}, and runs {@code producer} only if no other request does.
    */
-  void write(HashCode key, OutputStream output, Producer producer) throws IOException {
+  void write(HashCode key, Task task, OutputStream output, Producer producer) throws IOException {
     CompletableFuture<Optional<ByteString>> own = new CompletableFuture<>();
     CompletableFuture<Optional<ByteString>> shared = responses.asMap().putIfAbsent(key, own);
-    if (shared == null) {
-      produce(own, output, producer);
-      return;
-    }
-    Optional<ByteString> response = shared.exceptionally(_ -> Optional.empty()).join();
-    if (response.isPresent()) {
-      hits.increment();
-      copyInBlocks(response.get(), output);
-    } else {
-      producer.writeTo(output);
+    try (Reservation reservation = task.newReservation()) {
+      if (shared == null) {
+        produce(new SharedResponse(own, reservation, output), producer);
+        return;
+      }
+      Optional<ByteString> response =
+          shared
+              .exceptionally(_ -> Optional.empty())
+              .completeOnTimeout(
+                  Optional.empty(), SHARING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+      if (response.isPresent()) {
+        hits.increment();
+        // A slow client keeps the response in memory after the cache has dropped it.
+        reservation.add(response.get().size());
+        copyInBlocks(response.get(), output);
+      } else {
+        producer.writeTo(output);
+      }
     }
   }
 
-  private void produce(
-      CompletableFuture<Optional<ByteString>> future, OutputStream output, Producer producer)
-      throws IOException {
-    SharedResponse response = new SharedResponse(future, output);
+  private static void produce(SharedResponse response, Producer producer) throws IOException {
     try {
       producer.writeTo(response);
       response.publish();
     } finally {
       // Has no effect after publish. After a failure it releases the waiters and drops the entry.
-      future.cancel(false);
+      response.future.cancel(false);
       response.stopBuffering();
     }
   }
@@ -93,11 +101,16 @@ final class ResponseCache {
   /** Buffers a response, so that a slow first client cannot delay those who wait for it. */
   private final class SharedResponse extends OutputStream {
     private final CompletableFuture<Optional<ByteString>> future;
+    private final Reservation reservation;
     private final OutputStream client;
-    private final ByteString.Output buffer = ByteString.newOutput(4096);
+    private ByteString.Output buffer = ByteString.newOutput(4096);
     private boolean buffering = true;
 
-    SharedResponse(CompletableFuture<Optional<ByteString>> future, OutputStream client) {
+    SharedResponse(
+        CompletableFuture<Optional<ByteString>> future,
+        Reservation reservation,
+        OutputStream client) {
+      this.reservation = reservation;
       this.future = future;
       this.client = client;
     }
@@ -113,8 +126,9 @@ final class ResponseCache {
         client.write(bytes, offset, length);
         return;
       }
+      reservation.add(length);
       buffer.write(bytes, offset, length);
-      if (bufferBudget.addAndGet(-length) < 0 || buffer.size() > maxResponseBytes) {
+      if (buffer.size() > maxResponseBytes) {
         future.complete(Optional.empty());
         stopBuffering();
       }
@@ -139,8 +153,8 @@ final class ResponseCache {
         try {
           copyInBlocks(buffer.toByteString(), client);
         } finally {
-          bufferBudget.addAndGet(buffer.size());
-          buffer.reset();
+          buffer = ByteString.newOutput();
+          reservation.close();
         }
       }
     }

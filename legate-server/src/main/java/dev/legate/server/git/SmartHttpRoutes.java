@@ -129,12 +129,11 @@ final class SmartHttpRoutes {
     }
   }
 
-  /** Returns Jetty's own stream; Javalin's would compress packs a second time. */
   private static OutputStream openResponse(RequestContext request, String subtype)
       throws IOException {
     HttpServletResponse response = request.http().res();
     response.setContentType("application/x-" + subtype);
     response.setHeader("Cache-Control", "no-store");
-    return response.getOutputStream();
+    return request.openBinaryResponse();
   }
 }

@@ -3,12 +3,14 @@ package dev.legate.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.SessionService;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Optional;
 
 /** Establishes the caller of a request and enforces its route's {@link AccessRule}. */
@@ -82,7 +84,11 @@ public final class AccessControl {
       return;
     }
     String header = request.http().header(CSRF_HEADER);
-    String token = header != null ? header : request.http().formParam(CSRF_FIELD);
+    String token =
+        header != null
+            ? header
+            : Iterables.getFirst(
+                request.readFormFields().getOrDefault(CSRF_FIELD, List.of()), null);
     if (token == null
         || !MessageDigest.isEqual(token.getBytes(UTF_8), request.csrfToken().getBytes(UTF_8))) {
       throw HttpError.forbidden("The form's CSRF token is missing or stale; reload the page");

@@ -2,10 +2,14 @@ package dev.legate.server.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
-import dev.legate.storage.cpu.CpuScheduler;
+import dev.legate.server.auth.Principal;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.ClientStalledException;
+import dev.legate.storage.admission.Task;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +17,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.EofException;
@@ -27,19 +32,31 @@ final class Dispatcher {
   /** The status that nginx made customary for a request whose client went away. */
   private static final int CLIENT_CLOSED_REQUEST = 499;
 
+  /** The thread of a request, its headers and Jetty's buffers. */
+  private static final int TRANSPORT_BYTES = 96 << 10;
+
+  /** A message can quote the request, and is sent after the request's memory is released. */
+  private static final int MAX_ERROR_MESSAGE_LENGTH = 16_000;
+
   private record TimerKey(String method, String path, int status) {}
 
   private final HttpConfig config;
   private final AccessControl accessControl;
   private final NodeProxy proxy;
+  private final Admission admission;
   private final MeterRegistry meters;
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
 
   Dispatcher(
-      HttpConfig config, AccessControl accessControl, NodeProxy proxy, MeterRegistry meters) {
+      HttpConfig config,
+      AccessControl accessControl,
+      NodeProxy proxy,
+      Admission admission,
+      MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
     this.proxy = proxy;
+    this.admission = admission;
     this.meters = meters;
   }
 
@@ -51,7 +68,11 @@ final class Dispatcher {
     http.header("X-Request-Id", origin.traceId()).header("X-Content-Type-Options", "nosniff");
     MDC.put("request", origin.traceId());
     try {
-      serve(route, request, origin);
+      accessControl.authorize(route, request);
+      try (Task task = startTask(route, request)) {
+        request.setTask(task);
+        serve(route, request, origin);
+      }
     } catch (IOException | RuntimeException e) {
       HttpError error = toHttpError(route, e);
       if (error.status() == 503 && !origin.proxied()) {
@@ -65,22 +86,30 @@ final class Dispatcher {
     }
   }
 
+  private Task startTask(Route route, RequestContext request) {
+    Optional<String> login = request.findPrincipal().map(Principal::login);
+    // An anonymous read has a small, fixed response, and may be a health check.
+    return login.isEmpty() && !route.isWrite()
+        ? Task.UNLIMITED
+        : admission.startRequest(login.orElse("anonymous users"), TRANSPORT_BYTES);
+  }
+
   private void serve(Route route, RequestContext request, RequestOrigin origin) throws IOException {
-    accessControl.authorize(route, request);
     if (route.rule().kind() == AccessRule.Kind.PROJECT
         && !origin.proxied()
         && proxy.forwardUnlessLocal(request, route)) {
       return;
     }
-    // This may read the body, so it runs only on the node that handles the request.
-    accessControl.checkForgery(route, request);
-    try (var _ =
-        request
-            .findPrincipal()
-            .map(principal -> CpuScheduler.shared().startRequest(principal.login()))
-            .orElse(null)) {
-      route.handler().handle(request);
+    if (route.client() == Route.Client.GIT) {
+      request.task().getWorkingSet().assumeStreaming();
+    } else if (route.isWrite()) {
+      request.receiveBody();
+      request.task().beginWrite();
     }
+    // This needs the body, so it runs only on the node that handles the request.
+    accessControl.checkForgery(route, request);
+    route.handler().handle(request);
+    request.sendBufferedResponse();
   }
 
   private static void respondWithError(Route route, RequestContext request, HttpError error)
@@ -99,7 +128,8 @@ final class Dispatcher {
     } else if (error.status() == 429) {
       http.header("Retry-After", "1");
     }
-    route.errorRenderer().render(request, error);
+    String message = Ascii.truncate(error.getMessage(), MAX_ERROR_MESSAGE_LENGTH, "...");
+    route.errorRenderer().render(request, new HttpError(error.status(), error.code(), message));
   }
 
   private static HttpError toHttpError(Route route, Exception exception) {
@@ -128,6 +158,7 @@ final class Dispatcher {
     return Throwables.getCausalChain(exception).stream()
         .anyMatch(cause ->
             cause instanceof EofException
+                || cause instanceof ClientStalledException
                 || (cause instanceof IOException && cause.getCause() instanceof TimeoutException));
   }
 

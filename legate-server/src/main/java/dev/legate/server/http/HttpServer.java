@@ -2,6 +2,7 @@ package dev.legate.server.http;
 
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.storage.admission.Admission;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HandlerType;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a route table over HTTP or HTTPS, with a virtual thread for each request. */
 public final class HttpServer implements AutoCloseable {
-  /** The limit for bodies that are read whole: JSON and forms. Packs and LFS files are streamed. */
-  private static final long MAX_BUFFERED_BODY_BYTES = 16 << 20;
 
   /** The selectors accept connections themselves, which saves a hand-off between threads. */
   private static final int ACCEPTOR_COUNT = 0;
@@ -56,7 +55,7 @@ public final class HttpServer implements AutoCloseable {
       Routes routes,
       AccessControl accessControl,
       SiteCluster cluster,
-      DownloadLimiter downloads,
+      Admission admission,
       MeterRegistry meters)
       throws IOException {
     this.config = config;
@@ -72,7 +71,8 @@ public final class HttpServer implements AutoCloseable {
         new Dispatcher(
             config,
             accessControl,
-            new NodeProxy(cluster, downloads, config.idleTimeout(), meters),
+            new NodeProxy(cluster, config.idleTimeout(), meters),
+            admission,
             meters);
     javalin =
         Javalin.create(javalinConfig -> {
@@ -109,7 +109,7 @@ public final class HttpServer implements AutoCloseable {
     javalinConfig.jetty.threadPool = createThreadPool();
     // Dispatcher replaces Javalin's filters and error pages.
     javalinConfig.requestLifeCycle(DefaultTasks.INSTANCE.getHTTP());
-    javalinConfig.http.maxRequestSize = MAX_BUFFERED_BODY_BYTES;
+
     javalinConfig.jetty.modifyServer(
         server -> server.setStopTimeout(config.stopTimeout().toMillis()));
     javalinConfig.jetty.modifyHttpConfiguration(http -> {

@@ -51,15 +51,14 @@ final class NodeProxy {
   private static final String NODES_HEADER = "X-Legate-Nodes";
 
   private final SiteCluster cluster;
-  private final DownloadLimiter downloads;
+
   private final Duration idleTimeout;
   private final Counter proxiedRequests;
   private final Map<String, ProxyStreamPool> pools = new ConcurrentHashMap<>();
 
-  NodeProxy(
-      SiteCluster cluster, DownloadLimiter downloads, Duration idleTimeout, MeterRegistry meters) {
+  NodeProxy(SiteCluster cluster, Duration idleTimeout, MeterRegistry meters) {
     this.cluster = cluster;
-    this.downloads = downloads;
+
     this.idleTimeout = idleTimeout;
     proxiedRequests = meters.counter("legate.http.proxied");
   }
@@ -88,7 +87,7 @@ final class NodeProxy {
     }
     proxiedRequests.increment();
     boolean isDownload = !route.isWrite() || route.path().endsWith("git-upload-pack");
-    ProxyExchange exchange = new ProxyExchange(request, isDownload ? downloads : null, idleTimeout);
+    ProxyExchange exchange = new ProxyExchange(request, isDownload, idleTimeout);
     // Only fetches avoid the leader: it saves a write one hop, and has the caches of pages warm.
     if (ProjectHolders.forwardUnlessLocal(
         cluster,

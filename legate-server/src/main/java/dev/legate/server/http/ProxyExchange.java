@@ -15,6 +15,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,15 +25,14 @@ import org.jspecify.annotations.Nullable;
 /** Sends a client's request to another node, and that node's response to the client. */
 final class ProxyExchange {
   private final RequestContext request;
-  private final @Nullable DownloadLimiter downloads;
+  private final boolean isDownload;
   private final Duration idleTimeout;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
 
-  /** {@code downloads} is null for a write, whose response must not be replaced by a refusal. */
-  ProxyExchange(RequestContext request, @Nullable DownloadLimiter downloads, Duration idleTimeout) {
+  ProxyExchange(RequestContext request, boolean isDownload, Duration idleTimeout) {
     this.request = request;
-    this.downloads = downloads;
+    this.isDownload = isDownload;
     this.idleTimeout = idleTimeout;
   }
 
@@ -57,6 +57,9 @@ final class ProxyExchange {
     boolean sent = false;
     ProxyResponsePart reply;
     try {
+      if (!isDownload) {
+        request.task().beginWrite();
+      }
       stream.send(firstPart, idleTimeout);
       sent = true;
       reply = stream.receive(idleTimeout);
@@ -74,15 +77,13 @@ final class ProxyExchange {
       reply = receivePart(stream);
     }
     // A response of one part leaves nothing in the stream's buffer.
-    try (var _ =
-        downloads == null || reply.getLast()
-            ? null
-            : downloads.acquirePermit(request.principal().login())) {
+    if (!reply.getLast()) {
+      request.task().newReservation().add(RpcChannel.SAME_SITE_WINDOW_BYTES);
+    }
+    copyResponsePart(reply);
+    while (!reply.getLast()) {
+      reply = receivePart(stream);
       copyResponsePart(reply);
-      while (!reply.getLast()) {
-        reply = receivePart(stream);
-        copyResponsePart(reply);
-      }
     }
     return true;
   }
@@ -112,14 +113,18 @@ final class ProxyExchange {
     ProxyRequestPart.Builder part = ProxyRequestPart.newBuilder().setHead(head);
     if (length >= 0 && length <= NodeProxy.CHUNK_BYTES) {
       part.setLast(true)
-          .setContent(
-              UnsafeByteOperations.unsafeWrap(http.getInputStream().readNBytes((int) length)));
+          .setContent(UnsafeByteOperations.unsafeWrap(openBody().readNBytes((int) length)));
     }
     return part.build();
   }
 
+  /** Only the serving node repeats the authorization, because only it knows the outcome. */
+  private InputStream openBody() throws IOException {
+    return request.task().watchInput(request.http().req().getInputStream());
+  }
+
   private void sendBody(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
-    InputStream body = request.http().req().getInputStream();
+    InputStream body = openBody();
     byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
     int unmarkedBytes = 0;
     boolean acknowledgementPending = false;
@@ -159,10 +164,11 @@ final class ProxyExchange {
       copyResponseHead(part, response);
     }
     streamReusable = part.getReusable();
-    part.getContent().writeTo(response.getOutputStream());
+    OutputStream client = request.openBinaryResponse();
+    part.getContent().writeTo(client);
     if (!part.getLast()) {
       // The handler flushed, or filled its buffer.
-      response.flushBuffer();
+      client.flush();
     }
   }
 

@@ -3,21 +3,22 @@ package dev.legate.server.http;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import dev.legate.core.RefusedException;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.federation.RepeatableIds;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;
+import dev.legate.storage.admission.Task;
 import io.javalin.config.Key;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -34,12 +35,19 @@ public final class RequestContext {
   /** Maps the host name of a request to the prefix of SSH remotes. */
   static final Key<UnaryOperator<String>> SSH_URL_FORMATTER = new Key<>("ssh-url-formatter");
 
+  /** Writes the body of a response. */
+  public interface BodyWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private final Context http;
   private final RequestOrigin origin;
   private @Nullable Principal principal;
   private @Nullable ProjectAccess access;
   private @Nullable Revalidator revalidator;
   private String csrfToken = "";
+  private Task task = Task.UNLIMITED;
+  private @Nullable RequestBody body;
 
   RequestContext(Context http, RequestOrigin origin) {
     this.http = http;
@@ -48,6 +56,11 @@ public final class RequestContext {
 
   public Context http() {
     return http;
+  }
+
+  /** Returns the task from which a handler reserves memory. */
+  public Task task() {
+    return task;
   }
 
   /** Returns the caller of a route that is not public. */
@@ -126,37 +139,43 @@ public final class RequestContext {
     return Optional.ofNullable(Strings.emptyToNull(http.queryParam(name)));
   }
 
-  /** Returns the body as a stream that fails once the caller has lost access. */
+  /** Returns the body of a Git route as a stream that fails once the caller has lost access. */
   public InputStream openBody() {
-    InputStream body = http.bodyInputStream();
-    return revalidator == null ? body : revalidator.wrapInput(body);
+    InputStream input = task.watchInput(http.bodyInputStream());
+    return revalidator == null ? input : revalidator.wrapInput(input);
   }
 
   /** Returns the fields of a form body. */
   public Map<String, List<String>> readFormFields() {
-    Map<String, List<String>> fields = http.formParamMap();
-    revalidateAccess();
-    return fields;
+    return receiveBody().parseForm();
   }
 
   /** Binds the JSON body to {@code type}. An empty body is read as an empty object. */
   public <T> T readBody(Class<T> type) {
-    byte[] body = http.bodyAsBytes();
-    revalidateAccess();
+    return receiveBody().parseJson(type);
+  }
+
+  /** Returns the stream to the client, which compresses text if the client accepts that. */
+  public OutputStream openResponse() {
+    return task.watchOutput(http.outputStream());
+  }
+
+  /** Like {@link #openResponse}, for content that is compressed already. */
+  public OutputStream openBinaryResponse() throws IOException {
+    return task.watchOutput(http.res().getOutputStream());
+  }
+
+  /** Responds with what {@code writer} writes, once the handler has returned. */
+  public void respondBuffered(BodyWriter writer) {
+    var buffer = new ResponseBuffer(task.newReservation());
     try {
-      T value =
-          body.length == 0 ? Json.MAPPER.readValue("{}", type) : Json.MAPPER.readValue(body, type);
-      if (value == null) {
-        throw HttpError.badRequest("The request body must not be null");
-      }
-      return value;
-    } catch (JsonMappingException e) {
-      throw describeBindingFailure(e);
-    } catch (JsonProcessingException e) {
-      throw HttpError.badRequest("The request body is not valid JSON: " + e.getOriginalMessage());
+      writer.writeTo(buffer);
     } catch (IOException e) {
-      throw HttpError.badRequest("The request body is not valid JSON: " + e.getMessage());
+      // Jackson wraps a refusal of the buffer.
+      Throwables.throwIfUnchecked(Throwables.getRootCause(e));
+      throw new UncheckedIOException(e);
     }
+    http.result(buffer.openContent());
   }
 
   public void respond(Object body) {
@@ -164,13 +183,8 @@ public final class RequestContext {
   }
 
   public void respond(int status, Object body) {
-    try {
-      http.status(status)
-          .contentType("application/json; charset=utf-8")
-          .result(Json.MAPPER.writeValueAsBytes(body));
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
-    }
+    respondBuffered(output -> Json.MAPPER.writeValue(output, body));
+    http.status(status).contentType(Json.CONTENT_TYPE);
   }
 
   public void respondNoContent() {
@@ -240,9 +254,31 @@ public final class RequestContext {
     this.revalidator = revalidator;
   }
 
-  private void revalidateAccess() {
-    if (revalidator != null) {
-      revalidator.revalidateIfDue();
+  void setTask(Task task) {
+    this.task = task;
+  }
+
+  @CanIgnoreReturnValue
+  RequestBody receiveBody() {
+    if (body == null) {
+      int maxBytes = principal == null ? RequestBody.MAX_ANONYMOUS_BYTES : RequestBody.MAX_BYTES;
+      try {
+        body =
+            RequestBody.read(
+                openBody(), http.req().getContentLengthLong(), maxBytes, task.newReservation());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return body;
+  }
+
+  /** Javalin would send the response itself, but only after its memory is released. */
+  void sendBufferedResponse() throws IOException {
+    InputStream content = http.resultInputStream();
+    if (content != null) {
+      task.getWorkingSet().clear();
+      content.transferTo(openResponse());
     }
   }
 
@@ -274,19 +310,6 @@ public final class RequestContext {
             .collect(joining());
     return "<%s%s?%spage=%d>; rel=\"%s\""
         .formatted(baseUrl(), http.path(), otherParameters, pageNumber, relation);
-  }
-
-  private static RuntimeException describeBindingFailure(JsonMappingException exception) {
-    return switch (exception.getCause()) {
-      case HttpError error -> error;
-      case RefusedException refused -> refused;
-      case null, default -> {
-        String field = Json.formatPath(exception);
-        yield field.isEmpty()
-            ? HttpError.badRequest("The request body does not have the expected JSON structure")
-            : HttpError.invalid("Invalid value for field " + field);
-      }
-    };
   }
 
   private static <T> T requireFound(@Nullable T value) {

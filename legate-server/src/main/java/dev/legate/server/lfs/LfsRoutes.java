@@ -2,6 +2,7 @@ package dev.legate.server.lfs;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Permission;
@@ -98,6 +99,9 @@ final class LfsRoutes {
   }
 
   private void upload(RequestContext request) throws IOException {
+    // The file passes through a window from a proxying node, and through those to the other copies.
+    request.task().newReservation().add(3L * RpcChannel.SAME_SITE_WINDOW_BYTES);
+    request.task().beginWrite();
     try {
       service.upload(
           request.access(),
@@ -120,7 +124,7 @@ final class LfsRoutes {
       HttpServletResponse response = request.http().res();
       response.setContentType("application/octet-stream");
       response.setContentLengthLong(content.size());
-      content.stream().transferTo(response.getOutputStream());
+      content.stream().transferTo(request.openBinaryResponse());
     }
   }
 

@@ -12,7 +12,6 @@ import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
-import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsModule;
@@ -23,6 +22,7 @@ import dev.legate.server.ssh.SshModule;
 import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -98,8 +98,10 @@ public final class LegateNode implements AutoCloseable {
   private void startModules() throws IOException {
     Clock clock = Clock.systemUTC();
     PrometheusMeterRegistry meters = createMeterRegistry();
+    Admission admission = new Admission(config.git().toAdmissionConfig(), meters);
     NodeStore store =
-        closeOnStop(DataDirectory.openStore(config.toNodeSettings(), config.storage(), meters));
+        closeOnStop(
+            DataDirectory.openStore(config.toNodeSettings(), config.storage(), admission, meters));
     needsRestart = store::needsReopening;
     ClusterNode cluster =
         closeOnStop(ClusterNode.open(config.toNodeSettings(), config.cluster(), store, meters));
@@ -122,6 +124,7 @@ public final class LegateNode implements AutoCloseable {
             reviews.services().uploads(),
             rescueNotices,
             catalog.defaultBranches(),
+            admission,
             meters);
     WebhookModule webhooks =
         closeOnStop(
@@ -144,7 +147,7 @@ public final class LegateNode implements AutoCloseable {
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
     new TransferRoutes(federation).register(routes);
-    DownloadLimiter downloads = new DownloadLimiter();
+
     Optional<SshModule> ssh =
         Optional.ofNullable(config.ssh())
             .map(settings ->
@@ -153,7 +156,7 @@ public final class LegateNode implements AutoCloseable {
                         settings,
                         config.formatBaseUrl(),
                         cluster,
-                        downloads,
+                        admission,
                         catalog,
                         git,
                         lfs.tickets(),
@@ -177,7 +180,7 @@ public final class LegateNode implements AutoCloseable {
                 routes,
                 accessControl,
                 cluster,
-                downloads,
+                admission,
                 meters));
     AtomicBoolean listening = new AtomicBoolean();
     cluster.deferLeadershipUntil(listening::get);

@@ -68,6 +68,7 @@ final class PullPatches {
   }
 
   private static OutputStream openTextBody(RequestContext request) {
-    return request.http().contentType("text/plain; charset=utf-8").outputStream();
+    request.http().contentType("text/plain; charset=utf-8");
+    return request.openResponse();
   }
 }

@@ -145,10 +145,8 @@ final class CommitRoutes {
       throws IOException {
     try (ObjectReader reader = request.repository().newObjectReader()) {
       if (request.acceptsMediaType("diff") || request.acceptsMediaType("patch")) {
-        diffs.writePatch(
-            reader,
-            range,
-            request.context().http().contentType("text/plain; charset=utf-8").outputStream());
+        request.context().http().contentType("text/plain; charset=utf-8");
+        diffs.writePatch(reader, range, request.context().openResponse());
         return;
       }
       TreeDiff diff = diffs.diffCommits(reader, range);

@@ -5,6 +5,8 @@ import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -16,6 +18,8 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -154,8 +158,8 @@ final class ContentRoutes {
       throws IOException {
     RequestContext context = request.context();
     if (request.acceptsMediaType("raw") || context.queryParam("raw").isPresent()) {
-      blob.copyTo(
-          context.http().contentType("application/vnd.github.raw; charset=utf-8").outputStream());
+      context.http().contentType("application/vnd.github.raw; charset=utf-8");
+      blob.copyTo(context.openResponse());
     } else if (blob.getSize() > MAX_ENCODED_BYTES) {
       throw new HttpError(
           403,
@@ -163,10 +167,30 @@ final class ContentRoutes {
           "A file above %d bytes needs the media type application/vnd.github.raw"
               .formatted(MAX_ENCODED_BYTES));
     } else {
-      context.respond(
-          json.put("size", blob.getSize())
-              .put("encoding", "base64")
-              .put("content", blob.getCachedBytes(MAX_ENCODED_BYTES)));
+      streamBase64(context, json.put("size", blob.getSize()).put("encoding", "base64"), blob);
+    }
+  }
+
+  /** Responds with the fields of {@code json}, followed by the content of {@code blob}. */
+  private static void streamBase64(RequestContext context, ObjectNode json, ObjectLoader blob)
+      throws IOException {
+    try (InputStream content = blob.openStream()) {
+      context.http().contentType(Json.CONTENT_TYPE);
+      // Closed only after success, because closing would complete a partial document.
+      JsonGenerator output =
+          Json.MAPPER
+              .createGenerator(context.openResponse())
+              .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+              .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
+      output.writeStartObject();
+      for (Map.Entry<String, JsonNode> field : json.properties()) {
+        output.writeFieldName(field.getKey());
+        output.writeRawValue(field.getValue().toString());
+      }
+      output.writeFieldName("content");
+      output.writeBinary(content, (int) blob.getSize());
+      output.writeEndObject();
+      output.close();
     }
   }
 

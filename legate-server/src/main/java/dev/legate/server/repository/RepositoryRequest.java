@@ -12,6 +12,7 @@ import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.HistoryTimeoutException;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.git.RefFormat;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
@@ -83,7 +84,7 @@ record RepositoryRequest(
   /** Returns the Git type code of the object with the full hexadecimal ID {@code sha}. */
   Optional<Integer> findObjectType(String sha) {
     try {
-      return ObjectId.isId(sha)
+      return RefFormat.isObjectId(sha)
           ? Optional.of(repository.open(ObjectId.fromString(sha)).getType())
           : Optional.empty();
     } catch (MissingObjectException e) {

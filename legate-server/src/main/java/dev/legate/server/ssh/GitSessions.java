@@ -15,11 +15,11 @@ import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
 import dev.legate.server.git.PushOrigin;
-import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
-import dev.legate.storage.cpu.CpuScheduler;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.Task;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -39,8 +39,11 @@ final class GitSessions {
   /** Silence after which the next node is tried. The client has sent nothing by then. */
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
 
+  /** SSHD's queues in both directions, or the windows of a relay. */
+  private static final int TRANSPORT_BYTES = 1 << 20;
+
   private final SiteCluster cluster;
-  private final DownloadLimiter downloads;
+  private final Admission admission;
   private final CatalogModule catalog;
   private final GitModule git;
   private final String baseUrl;
@@ -48,13 +51,13 @@ final class GitSessions {
 
   GitSessions(
       SiteCluster cluster,
-      DownloadLimiter downloads,
+      Admission admission,
       CatalogModule catalog,
       GitModule git,
       String baseUrl,
       Duration idleTimeout) {
     this.cluster = cluster;
-    this.downloads = downloads;
+    this.admission = admission;
     this.catalog = catalog;
     this.git = git;
     this.baseUrl = baseUrl;
@@ -75,14 +78,17 @@ final class GitSessions {
     ProjectAccess access = authorize(session);
     ProjectHolders.Forwarder forwarder =
         node -> {
-          try (var _ =
-              session.getPush() ? null : downloads.acquirePermit(access.principal().login())) {
-            return tryRelay(node, session, input, output);
+          try (Task task = startTask(access)) {
+            return tryRelay(node, session, input, task.watchOutput(output));
           }
         };
     if (!ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, forwarder)) {
       serveLocally(access, session, input, output);
     }
+  }
+
+  private Task startTask(ProjectAccess access) {
+    return admission.startRequest(access.principal().login(), TRANSPORT_BYTES);
   }
 
   private ProjectAccess authorize(GitSession session) {
@@ -96,10 +102,13 @@ final class GitSessions {
   }
 
   private void serveLocally(
-      ProjectAccess access, GitSession session, InputStream clientInput, OutputStream output)
+      ProjectAccess access, GitSession session, InputStream clientInput, OutputStream clientOutput)
       throws IOException {
-    InputStream input = catalog.authorizer().createRevalidator(access).wrapInput(clientInput);
-    try (var _ = CpuScheduler.shared().startRequest(access.principal().login())) {
+    try (Task task = startTask(access)) {
+      task.getWorkingSet().assumeStreaming();
+      InputStream input =
+          catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
+      OutputStream output = task.watchOutput(clientOutput);
       if (session.getPush()) {
         git.pushes().advertise(access, output);
         output.flush();
@@ -117,8 +126,8 @@ final class GitSessions {
         git.fetches()
             .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
       }
+      output.flush();
     }
-    output.flush();
   }
 
   /**

@@ -4,9 +4,9 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessRule;
-import dev.legate.server.http.DownloadLimiter;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsTickets;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.security.KeyPair;
@@ -26,13 +26,13 @@ public final class SshModule implements AutoCloseable {
       SshConfig config,
       String baseUrl,
       SiteCluster cluster,
-      DownloadLimiter downloads,
+      Admission admission,
       CatalogModule catalog,
       GitModule git,
       LfsTickets tickets,
       MeterRegistry meters) {
     hostKey = HostKey.memoize(catalog.catalog());
-    var sessions = new GitSessions(cluster, downloads, catalog, git, baseUrl, config.idleTimeout());
+    var sessions = new GitSessions(cluster, admission, catalog, git, baseUrl, config.idleTimeout());
     listener =
         new SshListener(
             config,

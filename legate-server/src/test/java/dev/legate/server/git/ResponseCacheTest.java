@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.hash.HashCode;
+import dev.legate.storage.admission.Task;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,6 +35,7 @@ class ResponseCacheTest {
         .isThrownBy(() ->
             cache.write(
                 KEY,
+                Task.UNLIMITED,
                 OutputStream.nullOutputStream(),
                 output -> {
                   output.write(1);
@@ -47,6 +49,7 @@ class ResponseCacheTest {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
     cache.write(
         KEY,
+        Task.UNLIMITED,
         response,
         output -> {
           computationCount++;

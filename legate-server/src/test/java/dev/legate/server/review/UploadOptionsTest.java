@@ -7,6 +7,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.server.Fuzzer;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -35,6 +36,14 @@ class UploadOptionsTest {
                 .setDescription("a\nb")
                 .setDraft(true)
                 .build());
+  }
+
+  @Test
+  void parsesFuzzedOptions() throws Exception {
+    new Fuzzer("topic=a,wip,r=asha,target=refs/heads/b,squash=true,description=c")
+        .allowRefusal(RefusedException.class)
+        .fuzzText(
+            input -> new UploadOptions(_ -> ReviewUser.getDefaultInstance()).parseRefSuffix(input));
   }
 
   @Test

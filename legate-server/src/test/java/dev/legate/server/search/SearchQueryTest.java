@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Project;
+import dev.legate.server.Fuzzer;
 import dev.legate.server.search.SearchQuery.Condition;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -17,6 +18,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchQueryTest {
+  @Test
+  void parsesFuzzedQueries() throws Exception {
+    new Fuzzer("is:open author:@me -label:\"on hold\" project:a/b sort:created-asc login")
+        .allowRefusal(RefusedException.class)
+        .fuzzText(input -> SearchQuery.parse(input, "asha"));
+  }
+
   @Test
   void parsesQualifiersQuotesAndNegation() {
     SearchQuery query =

@@ -19,6 +19,7 @@ import java.util.Set;
 import org.eclipse.jgit.lib.BitmapIndex;
 import org.eclipse.jgit.lib.BitmapIndex.BitmapBuilder;
 import org.eclipse.jgit.lib.BitmapObject;
+import org.eclipse.jgit.lib.EmptyProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.BitmapWalker;
 import org.eclipse.jgit.revwalk.ObjectWalk;
@@ -35,6 +36,9 @@ public final class FetchPlanner {
 
   /** Bounds the trees that are open at once, whatever the number of parents or haves. */
   private static final int MAX_BASE_COUNT = 4;
+
+  /** An object that no bitmap covers is kept by the walk, and by the index that numbers it. */
+  private static final int HEAP_BYTES_PER_WALKED_OBJECT = 96;
 
   private final TieredObjectReader reader;
   private final CommitWalk walk;
@@ -146,6 +150,16 @@ public final class FetchPlanner {
     }
   }
 
+  /**
+   * Frees the memory that planning took. The planner is unusable afterwards, but its pack is not.
+   */
+  public void discardCommitGraph() {
+    wants.clear();
+    haves.clear();
+    shallows.clear();
+    walk.dispose();
+  }
+
   private Set<RevCommit> listRequestedCommits() throws IOException {
     return walk.peelToCommits(
         wants.stream()
@@ -196,7 +210,16 @@ public final class FetchPlanner {
 
   private OutgoingPack planWithBitmaps(BitmapIndex bitmaps, FilterSpec filter, boolean isThin)
       throws IOException {
-    BitmapWalker walker = new BitmapWalker(new ObjectWalk(reader), bitmaps, null);
+    BitmapWalker walker =
+        new BitmapWalker(
+            new ObjectWalk(reader),
+            bitmaps,
+            new EmptyProgressMonitor() {
+              @Override
+              public void update(int objectCount) {
+                reader.reserveHeap((long) objectCount * HEAP_BYTES_PER_WALKED_OBJECT);
+              }
+            });
     BitmapBuilder common = walker.findObjects(haves, null, /* ignoreMissing= */ true);
     BitmapBuilder missing =
         walker.findObjects(wants, common, /* ignoreMissing= */ false).andNot(common);

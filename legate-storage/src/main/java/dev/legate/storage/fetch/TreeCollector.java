@@ -3,6 +3,7 @@ package dev.legate.storage.fetch;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 final class TreeCollector {
   /** Makes the budget bound the number of objects as well. */
   private static final int OBJECT_OVERHEAD_BYTES = 512;
+
+  private static final int HEAP_BYTES_PER_SET_ELEMENT = 80;
 
   /** The client has, or the pack will have, all that {@code bases} reach. */
   private record PendingTree(ObjectId id, List<? extends ObjectId> bases, int depth) {}
@@ -67,13 +70,13 @@ final class TreeCollector {
       return;
     }
     Deque<ObjectId> trees = new ArrayDeque<>();
-    if (coveredIds.add(tree)) {
+    if (markCovered(tree)) {
       trees.push(tree);
     }
     while (!trees.isEmpty()) {
       for (CanonicalTreeParser entry = openTree(trees.pop()); !entry.eof(); entry.next(1)) {
         ObjectId id = entry.getEntryObjectId();
-        if (!isSubmodule(entry) && coveredIds.add(id) && isTree(entry)) {
+        if (!isSubmodule(entry) && markCovered(id) && isTree(entry)) {
           trees.push(id);
         }
       }
@@ -104,7 +107,9 @@ final class TreeCollector {
 
   private void addTree(ObjectId id, List<? extends ObjectId> bases, int depth) throws IOException {
     boolean isNew =
-        filter.getTreeDepthLimit() < 0 ? !pack.contains(id) : visits.add(new Visit(id, depth));
+        filter.getTreeDepthLimit() < 0
+            ? !pack.contains(id)
+            : addToSet(visits, new Visit(id, depth));
     if (isNew && isWithinDepth(depth) && !coveredIds.contains(id)) {
       addObject(id);
       noteBases(bases);
@@ -164,8 +169,21 @@ final class TreeCollector {
   private void noteBases(List<? extends ObjectId> earlierVersions) {
     // A filter may have omitted them, or a part of their content.
     if (filter.isNoOp()) {
-      earlierVersions.stream().filter(id -> !pack.contains(id)).forEach(coveredIds::add);
+      earlierVersions.stream().filter(id -> !pack.contains(id)).forEach(this::markCovered);
     }
+  }
+
+  @CanIgnoreReturnValue
+  private boolean markCovered(ObjectId id) {
+    return addToSet(coveredIds, id);
+  }
+
+  private <T> boolean addToSet(Set<T> set, T element) {
+    boolean isNew = set.add(element);
+    if (isNew) {
+      reader.reserveHeap(HEAP_BYTES_PER_SET_ELEMENT);
+    }
+    return isNew;
   }
 
   static boolean passesBlobFilter(TieredObjectReader reader, FilterSpec filter, ObjectId id)

@@ -7,6 +7,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import com.google.common.collect.Iterables;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
   private static final int MAX_REQUIRED_ID_COUNT = 20_000;
 
   private static final int OLD_TREES_PER_NEW_TREE = 4;
+  private static final int HEAP_BYTES_PER_REFERENT = 48;
 
   private static final class Referent extends ObjectIdOwnerMap.Entry {
     private static final long serialVersionUID = 1L;
@@ -58,23 +60,18 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
   private final ObjectValidator validator = new ObjectValidator();
   private final ObjectIdOwnerMap<Referent> referentsById = new ObjectIdOwnerMap<>();
   private final List<Referent> referents = new ArrayList<>();
-  private final HeapBudget.Reservation reservation;
+  private final Reservation reservation;
   private int oldTreeBudget;
 
-  public ConnectivityCheck(HeapBudget.Reservation reservation) {
+  public ConnectivityCheck(Reservation reservation) {
     this.reservation = reservation;
-  }
-
-  @Override
-  public void onHeader(long objectCount) throws IOException {
-    reservation.require(objectCount);
   }
 
   @Override
   public void onObject(ObjectId id, int type, byte[] content) throws IOException {
     validator.validate(
         id, type, content, (referent, referentType, _) -> addReferent(referent, referentType, id));
-    reservation.require(referents.size());
+
     if (type == OBJ_TREE) {
       oldTreeBudget += OLD_TREES_PER_NEW_TREE;
     }
@@ -128,6 +125,7 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
   private void addReferent(AnyObjectId id, int type, @Nullable ObjectId referrer) {
     Referent known = referentsById.get(id);
     if (known == null) {
+      reservation.add(HEAP_BYTES_PER_REFERENT);
       var referent = new Referent(id, type, referrer);
       referentsById.add(referent);
       referents.add(referent);

@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.PackReceiver.ObjectListener;
 import dev.legate.storage.ingest.StagedObject.EntryRange;
 import dev.legate.storage.io.CorruptDataException;
@@ -31,7 +32,7 @@ import org.eclipse.jgit.lib.ObjectStream;
 /** Finds the IDs of a pack's deltas, walking down from each base so that each is applied once. */
 final class DeltaResolver {
   /** Bases beyond this total go to temporary files. */
-  private static final long MAX_HEAP_BYTES = 4L * PackFormat.MAX_IN_MEMORY_BYTES;
+  private static final long MAX_HEAP_BYTES = 2L * PackFormat.MAX_IN_MEMORY_BYTES;
 
   /** A few bytes of delta can describe terabytes, so the work is limited by the pack's size. */
   private static final long BASE_INFLATED_BYTES_LIMIT = 4L << 30;
@@ -51,6 +52,7 @@ final class DeltaResolver {
   private final ListMultimap<ObjectId, EntryRange> deltasByBaseId =
       MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
   private final Deque<Base> bases = new ArrayDeque<>();
+  private final Reservation reservation;
   private long baseBytes;
 
   DeltaResolver(
@@ -60,6 +62,7 @@ final class DeltaResolver {
     this.inflater = inflater;
     this.hasher = hasher;
     this.listener = listener;
+    reservation = pack.getTask().newReservation();
   }
 
   void addDelta(EntryHeader header, EntryRange range) {
@@ -71,7 +74,7 @@ final class DeltaResolver {
   }
 
   void resolveAll(ObjectReader store) throws IOException {
-    try {
+    try (reservation) {
       for (StagedObject whole : List.copyOf(pack.getObjects())) {
         Iterator<EntryRange> deltas = takeDeltas(whole);
         if (deltas.hasNext()) {
@@ -199,7 +202,10 @@ final class DeltaResolver {
 
   private Spool spool(InputStream content, long size) throws IOException {
     boolean inMemory = size <= PackFormat.MAX_IN_MEMORY_BYTES && baseBytes + size <= MAX_HEAP_BYTES;
-    Spool spool = disk.newSpool(size, inMemory ? (int) size : 0);
+    int heapBytes = inMemory ? (int) size : 0;
+    pack.getTask().getWorkingSet().addObject(heapBytes);
+    reservation.growTo(baseBytes);
+    Spool spool = disk.newSpool(size, heapBytes);
     try {
       spool.append(content, size);
       return spool;
@@ -211,12 +217,12 @@ final class DeltaResolver {
 
   private void push(Base base) {
     bases.push(base);
-    baseBytes += base.content().size();
+    baseBytes += base.content().countHeapBytes();
   }
 
   private void pop() {
     Spool content = bases.pop().content();
-    baseBytes -= content.size();
+    baseBytes -= content.countHeapBytes();
     content.close();
   }
 }

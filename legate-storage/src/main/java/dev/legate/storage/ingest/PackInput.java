@@ -2,7 +2,6 @@ package dev.legate.storage.ingest;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.storage.cpu.CpuScheduler;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Spool;
 import dev.legate.storage.pack.EntryHeader;
@@ -99,9 +98,9 @@ final class PackInput implements EntryHeader.ByteInput {
       if (limit == buffer.length && limit < MAX_BUFFER_BYTES) {
         buffer = new byte[4 * limit];
       }
-      CpuScheduler.checkpoint();
+
       int count = input.read(buffer);
-      CpuScheduler.checkpointAfterTransfer(count);
+
       if (count < 0) {
         throw new CorruptDataException("truncated after %d bytes", spool.size());
       }

@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.pack.EntryHeader;
 import dev.legate.storage.pack.PackFormat;
@@ -26,12 +27,13 @@ public final class PackReceiver {
   /** Sees each commit, tree and tag once. */
   public interface ObjectListener {
     void onObject(ObjectId id, int type, byte[] content) throws IOException;
-
-    /** Is called before the first entry is read, and may refuse the pack. */
-    default void onHeader(long objectCount) throws IOException {}
   }
 
+  /** A buffer doubles as it grows, and is copied at the end. */
+  private static final int BUFFERED_COPY_COUNT = 3;
+
   private final PackInput input;
+  private final Reservation reservation;
   private final StagedPack pack;
   private final Inflater inflater;
   private final ObjectListener listener;
@@ -39,7 +41,12 @@ public final class PackReceiver {
   private final byte[] buffer = new byte[8 << 10];
 
   private PackReceiver(
-      PackInput input, StagedPack pack, Inflater inflater, ObjectListener listener) {
+      PackInput input,
+      StagedPack pack,
+      Inflater inflater,
+      Reservation reservation,
+      ObjectListener listener) {
+    this.reservation = reservation;
     this.input = input;
     this.pack = pack;
     this.inflater = inflater;
@@ -59,10 +66,15 @@ public final class PackReceiver {
       ObjectListener listener)
       throws IOException {
 
-    try (var inflater = new Inflater()) {
+    try (var inflater = new Inflater();
+        Reservation reservation = pack.getTask().newReservation()) {
       var receiver =
           new PackReceiver(
-              new PackInput(stream, pack.getData(), maxBytes), pack, inflater, listener);
+              new PackInput(stream, pack.getData(), maxBytes),
+              pack,
+              inflater,
+              reservation,
+              listener);
       var resolver = new DeltaResolver(pack, pack.getDisk(), inflater, receiver.hasher, listener);
       receiver.readEntries(resolver);
       resolver.resolveAll(store);
@@ -87,7 +99,7 @@ public final class PackReceiver {
       EntryHeader header = EntryHeader.parse(input);
       inflater.reset();
       if (header.isDelta()) {
-        inflate(header.inflatedSize(), OutputStream.nullOutputStream());
+        inflate(header.inflatedSize(), OutputStream.nullOutputStream(), 0);
         resolver.addDelta(header, input.endEntry(offset));
       } else {
         readWholeObject(offset, header.type(), header.inflatedSize());
@@ -105,9 +117,7 @@ public final class PackReceiver {
     if (version != 2 && version != 3) {
       throw new CorruptDataException("unsupported version %d", version);
     }
-    long count = Integer.toUnsignedLong(input.readInt());
-    listener.onHeader(count);
-    return count;
+    return Integer.toUnsignedLong(input.readInt());
   }
 
   private void readWholeObject(long offset, int type, long size) throws IOException {
@@ -115,11 +125,12 @@ public final class PackReceiver {
     hasher.begin(type, size);
     ObjectId id;
     if (type == OBJ_BLOB) {
-      inflate(size, hasher);
+      inflate(size, hasher, 0);
       id = hasher.finish();
     } else {
-      var output = new ByteArrayOutputStream((int) size);
-      inflate(size, output);
+      // Grows with the content, because the declared size may never arrive.
+      var output = new ByteArrayOutputStream((int) Math.min(size, buffer.length));
+      inflate(size, output, BUFFERED_COPY_COUNT);
       byte[] content = output.toByteArray();
       hasher.write(content);
       id = hasher.finish();
@@ -128,13 +139,16 @@ public final class PackReceiver {
     pack.add(new StagedObject(id, type, size, input.endEntry(offset), null));
   }
 
-  private void inflate(long expectedSize, OutputStream output) throws IOException {
+  private void inflate(long expectedSize, OutputStream output, int heapBytesPerByte)
+      throws IOException {
     long size = 0;
     int count;
     while (size <= expectedSize
         && (count = input.inflate(inflater, buffer, 0, buffer.length)) > 0) {
-      output.write(buffer, 0, count);
       size += count;
+      reservation.growTo(heapBytesPerByte * size);
+      pack.reserveBuffers();
+      output.write(buffer, 0, count);
     }
     if (size != expectedSize) {
       throw new CorruptDataException(

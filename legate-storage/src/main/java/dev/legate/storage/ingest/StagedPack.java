@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.core.proto.InlineObject;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.storage.admission.Reservation;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.io.Spool;
@@ -44,7 +46,14 @@ public final class StagedPack implements Pack, AutoCloseable {
   private static final int MAX_INLINE_OBJECT_COUNT = 2048;
   private static final long MAX_INLINE_INFLATED_BYTES = PackFormat.MAX_IN_MEMORY_BYTES;
 
+  /** An inline pack is copied into its command, its Raft entry and the messages to followers. */
+  private static final int INLINE_COPY_COUNT = 6;
+
+  private static final int HEAP_BYTES_PER_OBJECT = 120;
+
   private final ObjectSource source;
+  private final Reservation objectMemory;
+  private final Reservation bufferMemory;
   private final Object cacheKey = new Object();
   private final Spool data;
   private final ObjectIdOwnerMap<StagedObject> objectsById = new ObjectIdOwnerMap<>();
@@ -57,6 +66,8 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   public StagedPack(ObjectSource source) {
     this.source = source;
+    objectMemory = source.getTask().newReservation();
+    bufferMemory = source.getTask().newReservation();
     this.data = source.disk().newSpool(4 << 10, MAX_INLINE_PACK_BYTES);
   }
 
@@ -140,13 +151,25 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   @Override
   public void close() {
+    objectMemory.close();
+    bufferMemory.close();
     data.close();
+  }
+
+  /** Reserves for the bytes received so far. */
+  void reserveBuffers() {
+    bufferMemory.growTo(INLINE_COPY_COUNT * Math.min(data.size(), MAX_INLINE_PACK_BYTES));
+  }
+
+  Task getTask() {
+    return source.getTask();
   }
 
   void add(StagedObject object) throws CorruptDataException {
     if (objectsById.contains(object)) {
       throw new CorruptDataException("object %s occurs twice", object.name());
     }
+    objectMemory.add(HEAP_BYTES_PER_OBJECT);
     objectsById.add(object);
     objects.add(object);
     inflatedBytes += object.getFullSize();

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.admission.Admission;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +34,7 @@ public final class Disk {
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
 
   private final Path root;
+  private final Admission admission;
   private final Path temporaryDirectory;
   private final long minimumFreeBytes;
   private final FileStore fileSystem;
@@ -41,7 +43,8 @@ public final class Disk {
   private final AtomicLong temporaryFileCount = new AtomicLong();
 
   /** Deletes the temporary files of earlier runs, so the caller must own {@code root}. */
-  public Disk(Path root, long minimumFreeBytes) throws IOException {
+  public Disk(Path root, long minimumFreeBytes, Admission admission) throws IOException {
+    this.admission = admission;
     this.root = root;
     this.minimumFreeBytes = minimumFreeBytes;
     this.temporaryDirectory = root.resolve("tmp");
@@ -50,12 +53,12 @@ public final class Disk {
   }
 
   public Spool newSpool(long expectedSize, int memoryLimit) {
-    return new Spool(this, expectedSize, memoryLimit);
+    return new Spool(this, admission, expectedSize, memoryLimit);
   }
 
   /** Returns a spool for content that is expected to be large. */
   public Spool newFileSpool() {
-    return new Spool(this, 0, 0);
+    return newSpool(0, 0);
   }
 
   public Path newTemporaryPath() {

@@ -27,6 +27,11 @@ public final class PagedFile implements RandomAccessBytes, Closeable {
     Arrays.fill(pageStarts, -1);
   }
 
+  /** Returns the size of the page cache after {@code readCount} small reads. */
+  public static long estimateHeapBytes(long fileSize, int readCount) {
+    return Math.min(fileSize, (long) PAGE_BYTES * Math.min(readCount, PAGE_COUNT));
+  }
+
   @Override
   public long size() {
     return size;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.storage.cpu.CpuScheduler;
+import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,6 +22,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   private final Disk disk;
+  private final Admission admission;
   private final int memoryLimit;
   private byte[] buffer;
   private int bufferedSize;
@@ -30,8 +31,9 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
   private @Nullable Path path;
   private @Nullable FileChannel channel;
 
-  Spool(Disk disk, long expectedSize, int memoryLimit) {
+  Spool(Disk disk, Admission admission, long expectedSize, int memoryLimit) {
     this.disk = disk;
+    this.admission = admission;
     this.memoryLimit = Math.max(memoryLimit, WRITE_BUFFER_BYTES);
     this.buffer = new byte[(int) Math.min(expectedSize, this.memoryLimit)];
   }
@@ -68,6 +70,10 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
     }
   }
 
+  public int countHeapBytes() {
+    return buffer.length;
+  }
+
   /** Replaces bytes that were already written. */
   public void overwrite(int position, byte[] bytes) throws IOException {
     if (channel == null) {
@@ -79,7 +85,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
 
   @Override
   public void readFully(long position, byte[] target, int offset, int length) throws IOException {
-    CpuScheduler.checkpoint();
+    admission.getCurrentTask().checkpoint();
     if (channel == null) {
       System.arraycopy(buffer, (int) position, target, offset, length);
     } else {
@@ -133,7 +139,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
 
   @CanIgnoreReturnValue
   private FileChannel spill() throws IOException {
-    CpuScheduler.checkpoint();
+    admission.getCurrentTask().checkpoint();
     FileChannel file = channel;
     if (file == null) {
       disk.requireReserve();

@@ -58,6 +58,8 @@ final class ObjectDecoder implements AutoCloseable {
       if (!chain.deltas().isEmpty()) {
         source.caches().putContent(chain.root(), object);
       }
+    } else {
+      source.getTask().getWorkingSet().addObject(object.getSize());
     }
     for (StoredEntry delta : chain.deltas()) {
       var result = new DeltaStream(RandomAccessBytes.wrap(object.getCachedBytes()), inflate(delta));
@@ -125,8 +127,8 @@ final class ObjectDecoder implements AutoCloseable {
     return entry.inflate(inflater);
   }
 
-  private static SmallObject readObject(int type, long size, InputStream content)
-      throws IOException {
+  private SmallObject readObject(int type, long size, InputStream content) throws IOException {
+    source.getTask().getWorkingSet().addObject(size);
     byte[] bytes = new byte[(int) size];
     ByteStreams.readFully(content, bytes);
     return new SmallObject(type, bytes);

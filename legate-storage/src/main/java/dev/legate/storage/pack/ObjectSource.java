@@ -1,5 +1,7 @@
 package dev.legate.storage.pack;
 
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
@@ -21,10 +23,17 @@ public record ObjectSource(
     Path directory,
     ObjectCaches caches,
     Disk disk,
+    Admission admission,
     Runnable corruptionListener,
     Runnable bitmapListener) {
   public ObjectSource withTables(ObjectTables newTables) {
-    return new ObjectSource(newTables, directory, caches, disk, corruptionListener, bitmapListener);
+    return new ObjectSource(
+        newTables, directory, caches, disk, admission, corruptionListener, bitmapListener);
+  }
+
+  /** Returns the task of the calling thread. */
+  public Task getTask() {
+    return admission.getCurrentTask();
   }
 
   public Path getPackPath(String sha256) {

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.internal.storage.file.PackBitmapIndexWriterV1;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
-import org.eclipse.jgit.lib.NullProgressMonitor;
+import org.eclipse.jgit.lib.EmptyProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ProgressMonitor;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -21,19 +21,34 @@ import org.eclipse.jgit.storage.pack.PackConfig;
 
 /** Writes stored objects into one new self-contained pack, on one thread with bounded buffers. */
 public final class PackBuilder implements AutoCloseable {
+  /** JGit's writer keeps each object in a walk, in a list and in the index. */
+  public static final int HEAP_BYTES_PER_OBJECT = 256;
+
   private final ObjectSource source;
   private final TieredObjectReader reader;
   private final PackConfig config = new PackConfig();
   private final PackWriter writer;
   private final RevWalk walk;
-  private final ProgressMonitor monitor;
+  private final ProgressMonitor monitor =
+      new EmptyProgressMonitor() {
+        @Override
+        public void update(int completed) {
+          source.getTask().checkpoint();
+          if (counting) {
+            reader.reserveHeap((long) completed * HEAP_BYTES_PER_OBJECT);
+          }
+        }
+
+        @Override
+        public boolean isCancelled() {
+          return Thread.currentThread().isInterrupted();
+        }
+      };
+
+  /** Whether each unit of progress is one more object. */
+  private boolean counting;
 
   public PackBuilder(ObjectSource source) {
-    this(source, NullProgressMonitor.INSTANCE);
-  }
-
-  public PackBuilder(ObjectSource source, ProgressMonitor monitor) {
-    this.monitor = monitor;
     this.source = source;
     config.setThreads(1);
     config.setIndexVersion(PackFiles.INDEX_VERSION);
@@ -58,7 +73,9 @@ public final class PackBuilder implements AutoCloseable {
 
   /** Adds everything that {@code tips} reach. Call it at most once, before any other addition. */
   public void addReachable(Collection<? extends ObjectId> tips) throws IOException {
+    counting = true;
     writer.preparePack(monitor, new HashSet<>(tips), Set.of());
+    counting = false;
   }
 
   /** Adds one object, unless it is pruned or already added. */
@@ -67,6 +84,7 @@ public final class PackBuilder implements AutoCloseable {
     if (!writer.willInclude(id)) {
       int type = reader.findType(id);
       if (type != OBJ_BAD) {
+        reader.reserveHeap(HEAP_BYTES_PER_OBJECT);
         writer.addObject(walk.lookupAny(id, type));
       }
     }

@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
 import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
 import com.google.common.io.CountingOutputStream;
+import dev.legate.storage.io.PagedFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -29,6 +30,7 @@ import org.eclipse.jgit.lib.ObjectId;
  */
 final class PackCopier {
   private static final int MAX_BUFFER_BYTES = 64 << 10;
+  private static final int HEAP_BYTES_PER_RUN = 80;
 
   /** Adjacent entries that are all {@code shift} bytes later in the output than in their file. */
   private static final class Run {
@@ -64,16 +66,19 @@ final class PackCopier {
 
   void copyEntries(PackHandle pack, BitSet ranks) throws IOException {
     isAvailableBase = isAvailableBase.or(id -> pack.isAmong(id, ranks));
+    reader.reserveHeap(ranks.size() / Byte.SIZE);
     if (allowsOffsetDeltas && ranks.cardinality() == pack.getObjectCount()) {
       pack.copyAllEntries(output, getBuffer(pack.info.getSize()));
       return;
     }
+    reader.reserveHeap(PagedFile.estimateHeapBytes(pack.info.getSize(), ranks.cardinality()));
     NavigableMap<Long, Run> runsByOffset = new TreeMap<>();
     Run run = new Run(0);
     for (int rank = ranks.nextSetBit(0); rank >= 0; rank = ranks.nextSetBit(rank + 1)) {
       StoredEntry entry = StoredEntry.read(pack, pack.getOffset(rank));
       long shift = output.getCount() - entry.offset();
       if (entry.offset() != run.endOffset || shift != run.shift) {
+        reader.reserveHeap(HEAP_BYTES_PER_RUN);
         run = new Run(shift);
         runsByOffset.put(entry.offset(), run);
       }

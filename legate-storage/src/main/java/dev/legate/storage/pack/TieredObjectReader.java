@@ -3,8 +3,9 @@ package dev.legate.storage.pack;
 import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.Closer;
-import dev.legate.storage.cpu.CpuScheduler;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.VerifyingInputStream;
 import java.io.BufferedInputStream;
@@ -46,12 +47,16 @@ import org.jspecify.annotations.Nullable;
  * Decoded objects are checked against their IDs, and copied entries against their checksums.
  */
 public final class TieredObjectReader extends ObjectReader implements ObjectReuseAsIs {
+  /** A whole blob of this size is loaded only on demand, because most readers copy it. */
+  private static final int MIN_STREAMED_BLOB_BYTES = 256 << 10;
+
   private final ObjectSource source;
   private final @Nullable Pack quarantine;
   private final ObjectLocator locator;
   private final ObjectDecoder decoder;
   private final MessageDigest sha1 = Constants.newMessageDigest();
   private @Nullable PackHandle bitmapPack;
+  private @Nullable Reservation reservation;
   private boolean searchesDeltas;
 
   TieredObjectReader(ObjectSource source, @Nullable Pack quarantine) {
@@ -84,7 +89,18 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     if (typeHint != OBJ_ANY && typeHint != loader.getType()) {
       throw new IncorrectObjectTypeException(id.copy(), typeHint);
     }
+    if (loader.getType() == Constants.OBJ_COMMIT) {
+      source.getTask().getWorkingSet().addCommit();
+    }
     return loader;
+  }
+
+  /** Reserves heap for state that the caller keeps until it closes this reader. */
+  public void reserveHeap(long byteCount) {
+    if (reservation == null) {
+      reservation = source.getTask().newReservation();
+    }
+    reservation.add(byteCount);
   }
 
   @Override
@@ -177,6 +193,10 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
   @Override
   public void close() {
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
     decoder.close();
     try {
       locator.close();
@@ -208,7 +228,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   }
 
   private StoredEntry locate(AnyObjectId id, int typeHint) throws IOException {
-    CpuScheduler.checkpoint();
+    source.getTask().checkpoint();
     StoredEntry entry = locator.find(id);
     if (entry == null) {
       throw new MissingObjectException(
@@ -218,14 +238,20 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   }
 
   private ObjectLoader load(AnyObjectId id, StoredEntry entry) throws IOException {
+    EntryHeader header = entry.header();
+    return header.type() == Constants.OBJ_BLOB && header.inflatedSize() >= MIN_STREAMED_BLOB_BYTES
+        ? new StreamedObject(id.copy(), header.type(), header.inflatedSize())
+        : decode(id, entry);
+  }
+
+  private ObjectLoader decode(AnyObjectId id, StoredEntry entry) throws IOException {
     ObjectLoader object = decoder.decodeInMemory(entry);
     if (object == null) {
       var streamed =
           new StreamedObject(id.copy(), decoder.readType(entry), decoder.readSize(entry));
       return streamed.getSize() > PackFormat.MAX_IN_MEMORY_BYTES
           ? streamed
-          : new ObjectLoader.SmallObject(
-              streamed.getType(), streamed.getCachedBytes(PackFormat.MAX_IN_MEMORY_BYTES));
+          : new ObjectLoader.SmallObject(streamed.getType(), streamed.getCachedBytes());
     }
     sha1.update(PackFormat.encodeHashPrefix(object.getType(), object.getSize()));
     if (id.compareTo(sha1.digest(object.getCachedBytes()), 0) != 0) {
@@ -253,7 +279,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     T run() throws IOException;
   }
 
-  /** An object that is too large for the heap. Each stream has its own reader. */
+  /** An object that is not in the heap. Each stream has its own reader. */
   private final class StreamedObject extends ObjectLoader {
     private final ObjectId id;
     private final int type;
@@ -277,12 +303,41 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
     @Override
     public boolean isLarge() {
-      return true;
+      return size > PackFormat.MAX_IN_MEMORY_BYTES;
     }
 
     @Override
     public byte[] getCachedBytes() {
-      throw new LargeObjectException(id);
+      if (isLarge()) {
+        throw new LargeObjectException(id);
+      }
+      try {
+        return getCachedBytes(PackFormat.MAX_IN_MEMORY_BYTES);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public byte[] getCachedBytes(int sizeLimit) throws IOException {
+      if (isLarge() && size > sizeLimit) {
+        throw new LargeObjectException.ExceedsLimit(sizeLimit, size);
+      }
+      source.getTask().getWorkingSet().addObject(size);
+      byte[] bytes = new byte[(int) size];
+      try (InputStream content = openStream()) {
+        return detectCorruption(() -> {
+          ByteStreams.readFully(content, bytes);
+          return bytes;
+        });
+      }
+    }
+
+    @Override
+    public void copyTo(OutputStream output) throws IOException {
+      try (InputStream content = openStream()) {
+        content.transferTo(output);
+      }
     }
 
     @Override

@@ -22,6 +22,8 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -106,7 +108,12 @@ final class ConsensusBenchmark implements Callable<Integer> {
           new NodeSettings(SITE, address, address.host(), dataDirectory, tls, addresses);
       SiteBootstrap.prepare(dataDirectory, SITE, addresses, shardCount);
       MeterRegistry meters = new SimpleMeterRegistry();
-      NodeStore store = NodeStore.open(settings.storeDirectory(), StorageConfig.defaults(), meters);
+      NodeStore store =
+          NodeStore.open(
+              settings.storeDirectory(),
+              StorageConfig.defaults(),
+              new Admission(AdmissionConfig.defaults(), meters),
+              meters);
       closer.register(store::close);
       ClusterNode node = ClusterNode.open(settings, ClusterConfig.defaults(), store, meters);
       closer.register(node::close);

@@ -123,7 +123,7 @@ public final class TreePages {
         .contentType(
             ImageTypes.findMediaType(entry.path())
                 .orElse(text ? "text/plain; charset=utf-8" : "application/octet-stream"));
-    blob.copyTo(request.http().outputStream());
+    blob.copyTo(request.openResponse());
   }
 
   private TreeEntry getEntry(Repository repository, Location location) throws IOException {

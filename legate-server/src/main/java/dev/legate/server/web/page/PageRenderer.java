@@ -8,9 +8,12 @@ import dev.legate.server.http.RequestContext;
 import gg.jte.Content;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
-import gg.jte.output.StringOutput;
+import gg.jte.output.WriterOutput;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -31,9 +34,12 @@ public final class PageRenderer {
 
   /** Responds with {@code template}, which gets {@code parameters} and a {@link Page}. */
   public void render(RequestContext request, String template, Map<String, ?> parameters) {
-    StringOutput output = new StringOutput();
-    createContent(request, template, parameters).writeTo(output);
-    respond(request.http(), "text/html", output.toString());
+    request.respondBuffered(body -> {
+      Writer writer = new BufferedWriter(new OutputStreamWriter(body, UTF_8));
+      createContent(request, template, parameters).writeTo(new WriterOutput(writer));
+      writer.flush();
+    });
+    setHeaders(request.http(), "text/html");
   }
 
   /** Returns {@code template} as a value that another template can embed. */
@@ -52,9 +58,8 @@ public final class PageRenderer {
     Context http = request.http();
     boolean signedOut = error.status() == 401;
     if (isFromScript(request)) {
-      respond(
-          http,
-          "text/plain",
+      setHeaders(http, "text/plain");
+      http.result(
           signedOut
               ? "Your session has ended. Reload the page to sign in again."
               : Formats.formatSentence(error.getMessage()));
@@ -72,12 +77,11 @@ public final class PageRenderer {
     return "fetch".equals(request.http().header("X-Requested-With"));
   }
 
-  private static void respond(Context http, String mediaType, String body) {
+  private static void setHeaders(Context http, String mediaType) {
     http.header("Content-Security-Policy", CONTENT_SECURITY_POLICY)
         .header("X-Content-Type-Options", "nosniff")
         .header("Referrer-Policy", "same-origin")
         .header("Cache-Control", "no-store")
-        .contentType(mediaType + "; charset=utf-8")
-        .result(body.getBytes(UTF_8));
+        .contentType(mediaType + "; charset=utf-8");
   }
 }

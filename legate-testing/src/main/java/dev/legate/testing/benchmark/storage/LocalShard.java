@@ -17,6 +17,8 @@ import dev.legate.storage.NodeStore;
 import dev.legate.storage.Quarantine;
 import dev.legate.storage.ShardStore;
 import dev.legate.storage.StorageConfig;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -42,7 +44,12 @@ final class LocalShard implements Closeable {
   private final ShardStateMachine stateMachine = new ShardStateMachine(SITE, 1);
 
   LocalShard() throws IOException {
-    node = NodeStore.open(directory.resolve("store"), StorageConfig.defaults(), meters);
+    node =
+        NodeStore.open(
+            directory.resolve("store"),
+            StorageConfig.defaults(),
+            new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+            meters);
     store = node.openShard(1);
   }
 

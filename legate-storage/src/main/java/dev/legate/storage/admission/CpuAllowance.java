@@ -1,6 +1,11 @@
-package dev.legate.storage.cpu;
+package dev.legate.storage.admission;
+
+import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,47 +26,50 @@ final class CpuAllowance {
   /** Lets a user with a quarter of a busy node's requests catch up after a pause. */
   private static final double MIN_FOREGROUND_FRACTION = 1.0 / 3;
 
+  /** {@code otherOwnerNanos} is the time of the last such request that another owner made. */
+  private record ForegroundRequest(String owner, long nanos, long otherOwnerNanos) {
+    long getLatestNanosExcept(String excludedOwner) {
+      return owner.equals(excludedOwner) ? otherOwnerNanos : nanos;
+    }
+  }
+
+  final AtomicInteger waitingOwnerCount = new AtomicInteger();
+
+  /** The time for which owners have been waiting, summed over the owners. */
+  final LongAdder delayNanos = new LongAdder();
+
   private final int processorCount;
   private final LongSupplier processCpuNanos;
-  private double maxProcessors;
-  private double targetUtilization;
+  private final double maxProcessors;
+  private final double targetUtilization;
+
+  // Foreground requests use only these two, and so take no lock.
+  private final LongAdder foregroundNanos = new LongAdder();
+  private final AtomicReference<ForegroundRequest> latestRequest;
 
   private long sampleNanos;
   private long sampleCpuNanos;
   private long chargedNanos;
-  private long foregroundNanos;
   private double contendedProcessors;
 
-  private String latestOwner = "";
-  private long latestOwnerNanos;
-
-  /** The time of the last foreground request that was not from {@code latestOwner}. */
-  private long otherOwnerNanos;
-
-  CpuAllowance(int processorCount, LongSupplier processCpuNanos, long nowNanos) {
+  CpuAllowance(
+      AdmissionConfig config, int processorCount, LongSupplier processCpuNanos, long nowNanos) {
     this.processorCount = processorCount;
     this.processCpuNanos = processCpuNanos;
     sampleNanos = nowNanos;
     sampleCpuNanos = processCpuNanos.getAsLong();
     contendedProcessors = MIN_PROCESSOR_FRACTION * processorCount;
-    latestOwnerNanos = nowNanos - CONTENTION_NANOS;
-    otherOwnerNanos = latestOwnerNanos;
-    configure(processorCount, CpuScheduler.DEFAULT_TARGET_UTILIZATION);
-  }
-
-  synchronized void configure(int maxProcessorCount, double newTargetUtilization) {
+    long idleNanos = nowNanos - CONTENTION_NANOS;
+    latestRequest = new AtomicReference<>(new ForegroundRequest("", idleNanos, idleNanos));
     // Tasks that never had to sleep could keep every carrier thread to themselves.
-    maxProcessors = Math.min(maxProcessorCount, 0.9 * processorCount);
-    targetUtilization = newTargetUtilization;
+    maxProcessors = Math.min(config.maxPacedProcessors(), 0.9 * processorCount);
+    targetUtilization = config.targetUtilization();
   }
 
-  synchronized void recordForeground(String owner, long costNanos, long nowNanos) {
-    if (!owner.equals(latestOwner)) {
-      latestOwner = owner;
-      otherOwnerNanos = latestOwnerNanos;
-    }
-    latestOwnerNanos = nowNanos;
-    foregroundNanos += costNanos;
+  void recordForeground(String owner, long costNanos, long nowNanos) {
+    latestRequest.updateAndGet(
+        latest -> new ForegroundRequest(owner, nowNanos, latest.getLatestNanosExcept(owner)));
+    foregroundNanos.add(costNanos);
   }
 
   synchronized void recordCharge(long costNanos) {
@@ -69,8 +77,8 @@ final class CpuAllowance {
   }
 
   /** Returns whether anyone but {@code owner} has recently made a foreground request. */
-  synchronized boolean isContended(String owner, long nowNanos) {
-    return nowNanos - (owner.equals(latestOwner) ? otherOwnerNanos : latestOwnerNanos)
+  boolean isContended(String owner, long nowNanos) {
+    return nowNanos - requireNonNull(latestRequest.get()).getLatestNanosExcept(owner)
         < CONTENTION_NANOS;
   }
 
@@ -94,11 +102,10 @@ final class CpuAllowance {
     double minProcessors =
         Math.max(
             MIN_PROCESSOR_FRACTION * processorCount,
-            MIN_FOREGROUND_FRACTION * foregroundNanos / elapsedNanos);
+            MIN_FOREGROUND_FRACTION * foregroundNanos.sumThenReset() / elapsedNanos);
     contendedProcessors = Math.max(minProcessors, usedProcessors + GAIN * spareProcessors);
     sampleNanos = nowNanos;
     sampleCpuNanos = cpuNanos;
     chargedNanos = 0;
-    foregroundNanos = 0;
   }
 }

@@ -1,10 +1,11 @@
-package dev.legate.storage.cpu;
+package dev.legate.storage.admission;
 
-import static dev.legate.storage.cpu.CpuAllowance.CONTENTION_NANOS;
-import static dev.legate.storage.cpu.CpuAllowance.SAMPLE_INTERVAL_NANOS;
+import static dev.legate.storage.admission.CpuAllowance.CONTENTION_NANOS;
+import static dev.legate.storage.admission.CpuAllowance.SAMPLE_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +15,19 @@ class CpuAllowanceTest {
   private long nowNanos;
   private long cpuNanos;
   private long extraChargeNanos;
-  private final CpuAllowance allowance = new CpuAllowance(8, () -> cpuNanos, 0);
+  private final CpuAllowance allowance =
+      new CpuAllowance(
+          new AdmissionConfig(
+              0,
+              1,
+              1,
+              /* maxPacedProcessors= */ 8,
+              /* targetUtilization= */ 0.6,
+              Duration.ZERO,
+              Duration.ZERO),
+          8,
+          () -> cpuNanos,
+          0);
 
   @ParameterizedTest
   @CsvSource({"2, 0.5", "2, 1", "0.5, 4"})

@@ -1,0 +1,34 @@
+package dev.legate.storage;
+
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.WorkingSet;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the rows that a task reads to its {@link WorkingSet}. */
+record MeteredReader(KeyValueReader reader, Admission admission) implements KeyValueReader {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = reader.get(key);
+    if (value != null) {
+      admission.getCurrentTask().getWorkingSet().addRow(value.length);
+    }
+    return value;
+  }
+
+  @Override
+  public void scan(
+      byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+    WorkingSet workingSet = admission.getCurrentTask().getWorkingSet();
+    reader.scan(
+        startKey,
+        endKey,
+        order,
+        (key, value) -> {
+          workingSet.addRow(value.length);
+          return visitor.test(key, value);
+        });
+  }
+}

@@ -1,0 +1,38 @@
+package dev.legate.storage.admission;
+
+import java.time.Duration;
+
+/**
+ * The limits that {@link Admission} enforces.
+ *
+ * @param memoryBytes heap that all requests and jobs may reserve together
+ * @param maxRequestsPerUser requests of one user in progress, beyond which more are refused
+ * @param foregroundRequestsPerUser requests of one user in progress, beyond which more are paced
+ * @param maxPacedProcessors processors that paced work may use even on an idle node
+ * @param targetUtilization fraction of all processors up to which paced work may load a node that
+ *     has other users
+ * @param queueTimeout how long a request waits for memory, or for its user's earlier requests
+ * @param stallTimeout how long a client may transfer almost nothing while others wait for memory
+ */
+public record AdmissionConfig(
+    long memoryBytes,
+    int maxRequestsPerUser,
+    int foregroundRequestsPerUser,
+    int maxPacedProcessors,
+    double targetUtilization,
+    Duration queueTimeout,
+    Duration stallTimeout) {
+
+  /** Leaves half of the heap to the caches, replication and the garbage collector. */
+  public static AdmissionConfig defaults() {
+    Runtime runtime = Runtime.getRuntime();
+    return new AdmissionConfig(
+        runtime.maxMemory() / 2,
+        1024,
+        Math.max(8, 2 * runtime.availableProcessors()),
+        runtime.availableProcessors(),
+        0.6,
+        Duration.ofSeconds(60),
+        Duration.ofSeconds(5));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.legate.storage.admission;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** A {@link Task} that {@link Admission} limits. */
+record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose)
+    implements Task {
+  @Override
+  public void checkpoint() {
+    cpu.checkpoint();
+  }
+
+  @Override
+  public Reservation newReservation() {
+    return new Reservation(memory::adjustUsage);
+  }
+
+  @Override
+  public WorkingSet getWorkingSet() {
+    return workingSet;
+  }
+
+  @Override
+  public InputStream watchInput(InputStream client) {
+    return memory.client.watchInput(client);
+  }
+
+  @Override
+  public OutputStream watchOutput(OutputStream client) {
+    return memory.client.watchOutput(client);
+  }
+
+  @Override
+  public void beginWrite() {
+    memory.beginWrite();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    onClose.run();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.legate.storage.admission;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** What the tasks of one user, or of one kind of background job, share. */
+final class Owner {
+  final String name;
+
+  /** The fraction that this owner may hold of the memory that the other owners leave. */
+  final double memoryShare;
+
+  final CpuBucket cpu;
+  final AtomicInteger taskCount = new AtomicInteger();
+  final AtomicLong grantedBytes = new AtomicLong();
+  final AtomicInteger memoryWaiterCount = new AtomicInteger();
+
+  /** The one task that may use the last part of the share, so that one can always finish. */
+  final AtomicReference<@Nullable MemoryAccount> priorityAccount = new AtomicReference<>();
+
+  Owner(String name, double memoryShare, CpuBucket cpu) {
+    this.name = name;
+    this.memoryShare = memoryShare;
+    this.cpu = cpu;
+  }
+}

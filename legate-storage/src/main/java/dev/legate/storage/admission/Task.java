@@ -1,0 +1,51 @@
+package dev.legate.storage.admission;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * One request or background job, confined to the thread that started it.
+ *
+ * <p>Every method that reserves memory may wait for it, and throws {@code RefusedException} if the
+ * wait times out or the task needs more than one task can ever get.
+ */
+public interface Task extends AutoCloseable {
+  /** The task of a thread that {@link Admission} does not limit, such as Raft's. */
+  Task UNLIMITED = new Task() {};
+
+  /**
+   * Accounts for the processor time since the last checkpoint, and may sleep. A computation should
+   * call it at least once a millisecond.
+   */
+  default void checkpoint() {}
+
+  /** Returns an empty reservation, which ends with this task at the latest. */
+  default Reservation newReservation() {
+    return new Reservation(_ -> {});
+  }
+
+  /** Returns the estimate of the heap that this task holds for the stored data that it has read. */
+  default WorkingSet getWorkingSet() {
+    return WorkingSet.UNTRACKED;
+  }
+
+  /** Wraps a client's stream. It fails if the client stalls while others wait for memory. */
+  default InputStream watchInput(InputStream client) {
+    return client;
+  }
+
+  /** Like {@link #watchInput}. */
+  default OutputStream watchOutput(OutputStream client) {
+    return client;
+  }
+
+  /**
+   * Makes a later lack of memory an {@code OutcomeUnknownException}, because a refusal promises
+   * that the request has had no effect.
+   */
+  default void beginWrite() {}
+
+  /** Releases all memory of this task. */
+  @Override
+  default void close() {}
+}
