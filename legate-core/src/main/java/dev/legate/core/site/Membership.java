@@ -167,6 +167,10 @@ public final class Membership {
     if (view.projectId() == ProjectView.CATALOG_ID) {
       return;
     }
+    // The site may get the project as a snapshot, in which it would find no request to confirm.
+    if (view.isClosed()) {
+      emit(context, site, SiteChange.newBuilder().setClosed(true));
+    }
     ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
     String scope = Scopes.ofSite(site);
     if (Scopes.isSiteScope(view, scope)
