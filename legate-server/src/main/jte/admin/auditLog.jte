@@ -15,6 +15,13 @@
   @for(JsonNode entry : log.entries())
     <li>
       <div class="grow">
+        @if(entry.hasNonNull("project"))
+          !{String project = entry.path("project").asText();}
+          <a href="/${project}/settings/audit?flagged=true">${project}</a>
+          @if(entry.path("truncated").asBoolean())
+            <span class="muted small">lists more changes of this write</span>
+          @endif
+        @endif
         @for(JsonNode event : entry.path("events"))
           <div>
             <strong>${event.path("action").asText()}</strong>
@@ -40,10 +47,11 @@
     <li class="muted">No entries on this page.</li>
   @endfor
 </ul>
-@if(log.nextBefore().isPresent())
+@if(log.next().isPresent())
   <form>
     <input type="hidden" name="actor" value="${page.getParameter("actor")}">
     <input type="hidden" name="flagged" value="${page.getParameter("flagged")}">
-    <button class="button" name="before" value="${log.nextBefore().getAsLong()}">Older entries</button>
+    <input type="hidden" name="catalog_before" value="${log.next().get().catalogBefore()}">
+    <button class="button" name="before" value="${log.next().get().before()}">Older entries</button>
   </form>
 @endif

@@ -11,7 +11,7 @@
 !{TreeDiff changes = diff.source().diff();}
 <div class="diff-toolbar row">
   ${selector}
-  <strong>${formatCount(changes.files().size(), "file")}</strong>
+  <strong>${formatCount(changes.fileCount(), "file")}</strong>
   @template.diff.lineCounts(changes.additions(), changes.deletions())
   @if(diff.source().overlay().isReview())
     <span class="muted"><span id="viewed-count">${diff.source().overlay().viewedPaths().size()}</span> viewed</span>

@@ -11,15 +11,18 @@
       <button class="button small">Dismiss</button>
     `)
   </div>
-  <p class="card-body">A site was retired before it delivered these pushes, so they did not move their refs. Fetch what you need and push it again.</p>
+  <p class="card-body">These pushes reached the primary too late. Fetch what you need and push it again.</p>
   <ul class="item-list">
     @for(RescueNotices.Entry entry : entries)
       <li>
         <div class="grow">
-          <a href="/${entry.project()}">${entry.project()}</a>
-          <span class="ref">${entry.notice().getRef()}</span> is saved as
-          <span class="ref">${entry.notice().getRescueRef()}</span>
-          <div class="muted small">Arrived from ${entry.notice().getSite()} @template.ui.time(Instant.ofEpochMilli(entry.notice().getRescuedAtMillis()))</div>
+          @if(entry.isProjectDeleted())
+            ${entry.getProjectName()}
+          @else
+            <a href="/${entry.getProjectName()}">${entry.getProjectName()}</a>
+          @endif
+          <span class="ref">${entry.notice().getRef()}</span> ${entry.describeOutcome()}
+          <div class="muted small">From ${entry.notice().getSite()} · @template.ui.time(Instant.ofEpochMilli(entry.notice().getRescuedAtMillis()))</div>
         </div>
       </li>
     @endfor

@@ -1,5 +1,6 @@
 package dev.legate.core.review;
 
+import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -291,8 +292,8 @@ public final class ReviewView {
   }
 
   /** Returns the reviews for which the local site has an active request to merge when ready. */
-  public List<Review> listLocalAutoMergeReviews() {
-    return loadReviews(tables.list(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY));
+  public List<Integer> listLocalAutoMergeNumbers() {
+    return Lists.transform(tables.list(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY), Long::intValue);
   }
 
   /** Returns all statuses of a commit, newest first. */

@@ -10,13 +10,15 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.Membership;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.Team;
@@ -32,11 +34,7 @@ final class AuditEvents {
     this.catalog = catalog;
   }
 
-  List<ObjectNode> describeRecord(ProjectRecord record) {
-    return record.getChangesList().stream().flatMap(this::describeChange).toList();
-  }
-
-  private Stream<ObjectNode> describeChange(Change change) {
+  Stream<ObjectNode> describeChange(Change change) {
     return switch (change.getKindCase()) {
       case REF -> Stream.of(describeRef(change.getRef()));
       case LEASE -> Stream.of(describeLease("lease.assign", change.getLease()));
@@ -100,17 +98,46 @@ final class AuditEvents {
   }
 
   private static Stream<ObjectNode> describeReview(ReviewChange change) {
-    if (change.hasComment() || change.hasStatus()) {
+    if (change.hasStatus()) {
+      CommitStatus status = change.getStatus();
       return Stream.of(
-          createEvent("review." + formatEnum(change.getKindCase()))
-              .put("number", change.getNumber()));
+          createEvent("review.status")
+              .put("commit", status.getCommitId())
+              .put("context", status.getContext())
+              .put("state", formatEnum(status.getState())));
     }
     ReviewUpdate update = change.getUpdate();
-    return update.getEventsList().stream()
-        .map(event ->
-            createEvent("review." + formatEnum(event.getKind()))
-                .put("number", update.getReview().getNumber())
-                .put("target", update.getReview().getTargetBranch()));
+    Stream<ObjectNode> events =
+        switch (change.getKindCase()) {
+          case UPDATE ->
+              update.getEventsList().stream()
+                  .map(event ->
+                      describeEvent(event).put("target", update.getReview().getTargetBranch()));
+          case EVENT -> Stream.of(describeEvent(change.getEvent()));
+          case COMMENT -> Stream.of(describeComment(change.getComment()));
+          default -> Stream.empty();
+        };
+    return events.map(event -> event.put("number", change.getNumber()));
+  }
+
+  private static ObjectNode describeEvent(ReviewEvent event) {
+    return createEvent("review." + formatEnum(event.getKind()))
+        .put("detail", emptyToNull(event.getDetail()));
+  }
+
+  private static ObjectNode describeComment(Comment comment) {
+    String creation =
+        switch (comment.getVerdict()) {
+          case APPROVE -> "approved";
+          case REQUEST_CHANGES -> "changes_requested";
+          case NO_VERDICT, UNRECOGNIZED -> "comment";
+        };
+    // Deleting the comment of a vote only clears its body.
+    String modification = comment.getBody().isEmpty() ? "comment_deleted" : "comment_edited";
+    return createEvent("review." + (comment.hasEdited() ? modification : creation))
+        .put("id", comment.getId())
+        .put("author", comment.getAuthor().getLogin())
+        .put("revision", comment.getRevision());
   }
 
   private ObjectNode describeCatalogChange(CatalogChange change) {
@@ -144,6 +171,7 @@ final class AuditEvents {
               .put("id", change.getProject().getId())
               .put("project", CatalogNames.formatFullName(change.getProject()))
               .put("visibility", formatEnum(change.getProject().getVisibility()))
+              .put("default_branch", change.getProject().getDefaultBranch())
               .put("lifecycle", formatEnum(change.getProject().getLifecycle()));
       case GRANT ->
           event

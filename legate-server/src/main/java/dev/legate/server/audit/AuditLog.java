@@ -1,122 +1,152 @@
 package dev.legate.server.audit;
 
-import static com.google.common.base.Strings.emptyToNull;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.Revocation;
 import dev.legate.core.stream.LoggedRecord;
-import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
-import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads a log newest first. Pages are addressed by position, so new records do not shift them. */
 public final class AuditLog {
   /** Bounds a query that matches little. Its page is then short, but has a successor. */
-  private static final int MAX_SCANNED_RECORDS = 20_000;
+  private static final int MAX_SCANNED_BYTES = 64 << 20;
+
+  /** A page ends with the entry that exceeds this. */
+  private static final int MAX_PAGE_RECORD_BYTES = 1 << 20;
 
   private final SiteCluster cluster;
-  private final Catalog catalog;
+  private final FlaggedWrites flaggedWrites;
 
   /**
-   * Selects up to {@code limit} entries below the position {@code before}. An empty actor is any.
+   * Where a page starts: below {@code before} in the listed log and, for a project, below {@code
+   * catalogBefore} in the catalog's log, which has its members and settings.
    */
-  public record Query(long before, String actor, boolean flaggedOnly, int limit) {
+  public record Start(long before, long catalogBefore) {}
+
+  /** Selects up to {@code limit} entries. An empty actor is any. */
+  public record Query(Start start, String actor, boolean flaggedOnly, int limit) {
     public static Query from(RequestContext request) {
+      Optional<Long> before = Parameters.readLong(request, "before");
       return new Query(
-          Parameters.readLong(request, "before").orElse(Long.MAX_VALUE),
+          new Start(
+              before.orElse(Long.MAX_VALUE),
+              Parameters.readLong(request, "catalog_before")
+                  .orElse(before.isEmpty() ? Long.MAX_VALUE : 0)),
           request.queryParam("actor").orElse(""),
           Parameters.readBoolean(request, "flagged").orElse(false),
           request.page().size());
     }
-
-    private boolean matchesActor(ProjectRecord record) {
-      return actor.isEmpty() || actor.equalsIgnoreCase(record.getActor().getLogin());
-    }
   }
 
-  /** {@code nextBefore} is empty on the last page. */
-  public record Page(List<ObjectNode> entries, OptionalLong nextBefore) {}
+  /** {@code next} is empty on the last page. */
+  public record Page(List<ObjectNode> entries, Optional<Start> next) {}
 
-  AuditLog(SiteCluster cluster, Catalog catalog) {
+  AuditLog(SiteCluster cluster, FlaggedWrites flaggedWrites) {
     this.cluster = cluster;
-    this.catalog = catalog;
+    this.flaggedWrites = flaggedWrites;
   }
 
-  /** Lists the changes to accounts, credentials, projects and permissions. */
+  /** Lists the changes of the catalog, or else the flagged writes of all projects. */
   public Page listInstallationEntries(Principal caller, Query query) {
     caller.requireSiteAdmin();
-    return listEntries(cluster.syncCatalog(), query);
+    if (query.flaggedOnly()) {
+      return flaggedWrites.listEntries(query);
+    }
+    ProjectView catalog = cluster.syncCatalog();
+    return new PageReader(catalog, catalog, query).readPage(Long.MAX_VALUE);
   }
 
   /** Must run on a node that holds the project. */
   public Page listProjectEntries(ProjectAccess access, Query query) {
     access.require(Permission.ADMIN);
     try (ProjectHandle handle = cluster.read(access.projectId())) {
-      return listEntries(handle.view(), query);
+      return new PageReader(handle.view(), cluster.syncCatalog(), query)
+          .readPage(query.flaggedOnly() ? Long.MAX_VALUE : access.project().getCreatedAtMillis());
     }
   }
 
-  private Page listEntries(ProjectView project, Query query) {
-    CatalogView view = catalog.syncView();
-    LogState log = project.log().state();
-    long position = Math.clamp(query.before(), 1, log.getPosition() + 1) - 1;
-    long stopPosition = Math.max(log.getTrimmedPosition(), position - MAX_SCANNED_RECORDS);
-    List<ObjectNode> entries = new ArrayList<>();
-    RevokedWrites revokedWrites = new RevokedWrites(view, project.projectId());
-    AtomicLong nextBefore = new AtomicLong(position + 1);
-    project
-        .log()
-        .scanBackward(
-            position,
-            logged -> {
-              ProjectRecord record = logged.record();
-              if (query.matchesActor(record)) {
-                List<Revocation> missed = revokedWrites.listMissedRevocations(record);
-                if (!query.flaggedOnly() || !missed.isEmpty()) {
-                  ObjectNode entry = renderEntry(view, project, logged, missed);
-                  if (!entry.path("events").isEmpty()) {
-                    entries.add(entry);
-                  }
-                }
-              }
-              nextBefore.set(logged.position());
-              return logged.position() > stopPosition + 1 && entries.size() < query.limit();
-            });
-    return new Page(
-        entries,
-        nextBefore.get() > log.getTrimmedPosition() + 1
-            ? OptionalLong.of(nextBefore.get())
-            : OptionalLong.empty());
-  }
+  private static final class PageReader {
+    private final long projectId;
+    private final Query query;
+    private final LogCursor ownLog;
+    private final LogCursor catalogLog;
+    private final AuditEntries ownEntries;
+    private final AuditEntries catalogEntries;
+    private final RevokedWrites revokedWrites;
+    private final List<ObjectNode> entries = new ArrayList<>();
+    private long scannedBytes;
+    private long listedBytes;
 
-  private static ObjectNode renderEntry(
-      CatalogView catalog, ProjectView project, LoggedRecord logged, List<Revocation> missed) {
-    ProjectRecord record = logged.record();
-    ObjectNode entry =
-        Json.object()
-            .put("position", logged.position())
-            .put("time", Instant.ofEpochMilli(record.getTimeMillis()).toString())
-            .put("actor", emptyToNull(record.getActor().getLogin()))
-            .put("site", record.getWriterSite())
-            .put("request_id", record.getRequestId())
-            .put("final", project.isFinal(record.getOrigin(), record.getSequence()));
-    entry.putArray("events").addAll(new AuditEvents(catalog).describeRecord(record));
-    missed.stream().map(Revocation::getReason).distinct().forEach(entry.putArray("flags")::add);
-    return entry;
+    PageReader(ProjectView project, ProjectView catalog, Query query) {
+      CatalogView view = new CatalogView(catalog);
+      this.projectId = project.projectId();
+      this.query = query;
+      this.ownLog = new LogCursor(project.log(), query.start().before());
+      this.catalogLog = new LogCursor(catalog.log(), query.start().catalogBefore());
+      this.ownEntries = new AuditEntries(view, project);
+      this.catalogEntries = new AuditEntries(view, catalog);
+      this.revokedWrites = new RevokedWrites(view, projectId);
+    }
+
+    /** Merges the catalog's records since {@code catalogSinceMillis} into the log, by time. */
+    Page readPage(long catalogSinceMillis) {
+      while (ownLog.hasNext() || catalogLog.peekTimeMillis() >= catalogSinceMillis) {
+        if (entries.size() == query.limit()
+            || scannedBytes > MAX_SCANNED_BYTES
+            || listedBytes > MAX_PAGE_RECORD_BYTES) {
+          return new Page(entries, Optional.of(new Start(ownLog.before(), catalogLog.before())));
+        }
+        if (catalogLog.peekTimeMillis() >= Math.max(catalogSinceMillis, ownLog.peekTimeMillis())) {
+          addEntry(catalogLog.next(), this::renderCatalogRecord);
+        } else {
+          addEntry(ownLog.next(), this::renderOwnRecord);
+        }
+      }
+      return new Page(entries, Optional.empty());
+    }
+
+    private void addEntry(
+        LoggedRecord logged, Function<ProjectRecord, Optional<ObjectNode>> renderer) {
+      scannedBytes += logged.encoded().size();
+      String actor = logged.record().getActor().getLogin();
+      if (query.actor().isEmpty() || query.actor().equalsIgnoreCase(actor)) {
+        renderer
+            .apply(logged.record())
+            .filter(entry -> !entry.path("events").isEmpty())
+            .ifPresent(entry -> {
+              entries.add(entry.put("position", ownLog.before()));
+              listedBytes += logged.encoded().size();
+            });
+      }
+    }
+
+    private Optional<ObjectNode> renderOwnRecord(ProjectRecord record) {
+      return Optional.of(revokedWrites.listMissedRevocations(record))
+          .filter(missed -> !query.flaggedOnly() || !missed.isEmpty())
+          .map(missed -> ownEntries.renderEntry(record, record.getChangesList(), missed));
+    }
+
+    private Optional<ObjectNode> renderCatalogRecord(ProjectRecord record) {
+      return Optional.of(record.getChangesList().stream().filter(this::concernsProject).toList())
+          .filter(changes -> !changes.isEmpty())
+          .map(changes -> catalogEntries.renderEntry(record, changes, List.of()));
+    }
+
+    private boolean concernsProject(Change change) {
+      return change.getCatalog().getProject().getId() == projectId
+          || change.getCatalog().getGrant().getProjectId() == projectId;
+    }
   }
 }

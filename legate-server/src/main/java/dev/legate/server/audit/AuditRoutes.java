@@ -28,14 +28,15 @@ final class AuditRoutes {
   }
 
   private static void respondPage(RequestContext request, AuditLog.Page page) {
-    if (page.nextBefore().isPresent()) {
+    if (page.next().isPresent()) {
+      AuditLog.Start next = page.next().get();
       String otherParameters =
-          ("&" + nullToEmpty(request.http().queryString())).replaceAll("&before=[^&]*|&$", "");
+          ("&" + nullToEmpty(request.http().queryString()))
+              .replaceAll("&(catalog_)?before=[^&]*|&$", "");
       String url =
           request.baseUrl()
               + request.http().path()
-              + "?before="
-              + page.nextBefore().getAsLong()
+              + "?before=%d&catalog_before=%d".formatted(next.before(), next.catalogBefore())
               + otherParameters;
       request.http().header("Link", "<" + url + ">; rel=\"next\"");
     }

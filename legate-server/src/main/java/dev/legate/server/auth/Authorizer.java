@@ -1,6 +1,7 @@
 package dev.legate.server.auth;
 
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
@@ -35,7 +36,7 @@ public final class Authorizer {
         catalog
             .findInInstallation(view -> query.apply(view).filter(found -> found.has(required)))
             .or(() -> query.apply(catalog.view()))
-            .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "Repository not found"));
+            .orElseThrow(() -> describeMissingProject(principal, owner + "/" + name));
     access.require(required);
     return access;
   }
@@ -112,5 +113,21 @@ public final class Authorizer {
     return permission == Permission.NONE
         ? Optional.empty()
         : Optional.of(new ProjectAccess(project, principal, permission));
+  }
+
+  /** Tells the author of a push that arrived during the project's deletion where it is. */
+  private RefusedException describeMissingProject(Principal principal, String fullName) {
+    CatalogView view = catalog.view();
+    boolean hasNotice =
+        view.listRescueNotices(principal.id()).stream()
+            .map(notice -> view.requireProject(notice.getProjectId()))
+            .filter(project -> project.getLifecycle() == Project.Lifecycle.DELETED)
+            .anyMatch(project -> CatalogNames.formatFullName(project).equalsIgnoreCase(fullName));
+    return new RefusedException(
+        Code.NOT_FOUND,
+        "Repository not found"
+            + (hasNotice
+                ? ": it was deleted with pushes of yours, which your dashboard lists"
+                : ""));
   }
 }

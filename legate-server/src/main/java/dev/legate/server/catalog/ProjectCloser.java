@@ -15,11 +15,13 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.Catalog;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,10 +96,16 @@ final class ProjectCloser {
                 .setRequestId(requestId)
                 .setSetClosed(true)
                 .build()));
+    List<RescueNotice> notices;
     try (ProjectHandle handle = cluster.read(projectId)) {
       if (!handle.view().isClosedEverywhere()) {
         return false;
       }
+      notices = deleting ? LatePushes.listNotices(handle.view().log(), cluster.site()) : List.of();
+    }
+    for (RescueNotice notice : notices) {
+      catalog.execute(
+          Actor.getDefaultInstance(), CatalogCommand.newBuilder().setPutRescueNotice(notice), "");
     }
     UpdateProject.Builder update =
         UpdateProject.newBuilder()

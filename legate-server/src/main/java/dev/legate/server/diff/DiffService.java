@@ -85,20 +85,22 @@ public final class DiffService {
     TreeDiff newDiff = diffTrees(reader, newTrees);
     if (newBase == null || oldDiff.truncated() || newDiff.truncated()) {
       return new TreeDiff(
-          newDiff.files().stream().map(FileDiff::markAgainstBase).toList(), newDiff.truncated());
+          newDiff.files().stream().map(FileDiff::markAgainstBase).toList(),
+          newDiff.omittedFileCount());
     }
     return computeIfAbsent(
         new RevisionPair(oldTrees, newTrees),
         () -> {
           RebaseFilter filter = new RebaseFilter(oldDiff, newDiff);
           if (filter.touchedPaths().isEmpty()) {
-            return new TreeDiff(List.of(), false);
+            return new TreeDiff(List.of(), 0);
           }
           TreeFilter paths = new DecodedPathFilter(filter.touchedPaths());
           TreeDiff headDiff = new TreeDiffer(reader).diffTrees(heads.base(), heads.head(), paths);
           TreeDiff baseDiff = new TreeDiffer(reader).diffTrees(oldTrees.base(), newBase, paths);
           return new TreeDiff(
-              filter.apply(headDiff, baseDiff), headDiff.truncated() || baseDiff.truncated());
+              filter.apply(headDiff, baseDiff),
+              Math.max(headDiff.omittedFileCount(), baseDiff.omittedFileCount()));
         });
   }
 

@@ -6,9 +6,17 @@ import java.util.Optional;
 /**
  * The files that differ between two commits, ordered by path.
  *
- * @param truncated whether files past {@link DiffService#MAX_FILE_COUNT} were omitted
+ * @param omittedFileCount the number of files past {@link DiffService#MAX_FILE_COUNT}
  */
-public record TreeDiff(List<FileDiff> files, boolean truncated) {
+public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
+  public boolean truncated() {
+    return omittedFileCount > 0;
+  }
+
+  public int fileCount() {
+    return files.size() + omittedFileCount;
+  }
+
   public int additions() {
     return files.stream().mapToInt(FileDiff::additions).sum();
   }

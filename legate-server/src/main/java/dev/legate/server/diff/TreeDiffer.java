@@ -51,7 +51,7 @@ final class TreeDiffer {
       }
       files.add(diffFile(change));
     }
-    return new TreeDiff(List.copyOf(files), files.size() < changes.size());
+    return new TreeDiff(List.copyOf(files), changes.size() - files.size());
   }
 
   private FileDiff diffFile(FileChange change) throws IOException {

@@ -5,8 +5,8 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.cluster.concurrent.PeriodicTask;
-import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
@@ -16,7 +16,6 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.MergeBlocker;
@@ -26,10 +25,11 @@ import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
-import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
-import java.io.IOException;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +38,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Carries out this site's requests to merge when ready, in the shards that this node leads.
@@ -48,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * projects with a request, and skips a project while none of the three has changed.
  */
 public final class AutoMergeWorker implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(AutoMergeWorker.class);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_CONCURRENT_PROJECT_COUNT = 16;
 
@@ -62,6 +60,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final ReviewStore store;
   private final MergeChecker checker;
   private final MergeService merges;
+  private final FailureIsolator isolator;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask poller =
@@ -76,7 +75,8 @@ public final class AutoMergeWorker implements AutoCloseable {
       LocalSuspensions suspensions,
       ReviewStore store,
       MergeChecker checker,
-      MergeService merges) {
+      MergeService merges,
+      MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
     this.catalog = catalog;
@@ -84,6 +84,7 @@ public final class AutoMergeWorker implements AutoCloseable {
     this.store = store;
     this.checker = checker;
     this.merges = merges;
+    this.isolator = new FailureIsolator("auto_merge", meters);
   }
 
   public void start() {
@@ -109,7 +110,10 @@ public final class AutoMergeWorker implements AutoCloseable {
       }
     }
     evaluatedInputs.keySet().retainAll(logPositions.keySet());
-    logPositions.forEach(this::scheduleProject);
+    // In a fixed order, projects that are always retried would take every slot.
+    List<Long> projectIds = new ArrayList<>(logPositions.keySet());
+    Collections.shuffle(projectIds);
+    projectIds.forEach(id -> scheduleProject(id, logPositions.getOrDefault(id, 0L)));
   }
 
   private void scheduleProject(long projectId, long logPosition) {
@@ -121,46 +125,53 @@ public final class AutoMergeWorker implements AutoCloseable {
     if (!inputs.equals(evaluatedInputs.get(projectId))
         && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
         && runningProjectIds.add(projectId)) {
-      executor.execute(() -> evaluateProject(projectId, inputs));
+      executor.execute(() -> {
+        isolator.runTask("project " + projectId, () -> evaluateProject(projectId, inputs));
+        runningProjectIds.remove(projectId);
+      });
     }
   }
 
   private void evaluateProject(long projectId, Inputs inputs) {
-    try {
-      Optional<Project> project =
-          catalog
-              .view()
-              .findProject(projectId)
-              .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
-      if (project.isPresent()) {
-        for (Review review :
-            store.read(projectId, snapshot -> snapshot.reviews().listLocalAutoMergeReviews())) {
-          store
-              .read(
-                  projectId,
-                  snapshot -> findReadyRequest(snapshot, project.get(), review.getNumber()))
-              .ifPresent(request -> mergeOrCancel(project.get(), review.getNumber(), request));
-        }
+    Optional<Project> project =
+        catalog
+            .findInSite(view -> view.findProject(projectId))
+            .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
+    boolean postponed = false;
+    if (project.isPresent()) {
+      for (int number :
+          store.read(projectId, snapshot -> snapshot.reviews().listLocalAutoMergeNumbers())) {
+        String item = "review %d in project %d".formatted(number, projectId);
+        postponed |=
+            isolator.runTask(item, () -> evaluateReview(project.get(), number))
+                == FailureIsolator.Result.POSTPONED;
       }
+    }
+    if (!postponed) {
       evaluatedInputs.put(projectId, inputs);
-    } catch (RefusedException | OutcomeUnknownException e) {
-      logger.debug("Merge when ready will be retried: projectId={}", projectId, e);
-    } catch (RuntimeException e) {
-      evaluatedInputs.put(projectId, inputs);
-      logger.warn("Merge when ready failed: projectId={}", projectId, e);
-    } finally {
-      runningProjectIds.remove(projectId);
     }
   }
 
-  private Optional<AutoMerge> findReadyRequest(ReviewSnapshot snapshot, Project project, int number)
-      throws IOException {
-    Review review = snapshot.reviews().getReview(number);
-    // A review that only a conflict blocks is submitted too, so that its author is told.
-    boolean ready =
-        checker.checkMerge(snapshot, project, review).blockers().stream()
-            .allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.CONFLICT);
-    return snapshot.reviews().findAutoMerge(review, federation.site()).filter(_ -> ready);
+  private void evaluateReview(Project project, int number) {
+    store
+        .read(
+            project.getId(),
+            snapshot ->
+                snapshot
+                    .reviews()
+                    .findAutoMerge(snapshot.reviews().getReview(number), federation.site()))
+        .ifPresent(request -> mergeOrCancel(project, number, request));
+  }
+
+  /** A review that only a conflict blocks is submitted too, so that its author is told. */
+  private boolean isReady(Project project, int number) {
+    return store
+        .read(
+            project.getId(),
+            snapshot -> checker.checkMerge(snapshot, project, snapshot.reviews().getReview(number)))
+        .blockers()
+        .stream()
+        .allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.CONFLICT);
   }
 
   private void mergeOrCancel(Project project, int number, AutoMerge request) {
@@ -171,6 +182,9 @@ public final class AutoMergeWorker implements AutoCloseable {
             .build();
     WriteStamp stamp = request.getStamp();
     try {
+      if (!isReady(project, number)) {
+        return;
+      }
       // The target's owner checks the permission, but cannot see this site's suspensions.
       if (suspensions.isSuspended(actor.getUserId())) {
         throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
@@ -193,12 +207,11 @@ public final class AutoMergeWorker implements AutoCloseable {
       if (MergeRules.isConflict(e.getRefusal())
           || e.getCode() == Code.FORBIDDEN
           || e.getCode() == Code.INVALID) {
-        CancelAutoMerge.Builder cancel =
-            CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage());
-        executeCommand(
+        cancelRequest(
             project,
             actor,
-            ReviewCommand.newBuilder().setNumber(number).setCancelAutoMerge(cancel));
+            number,
+            CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage()));
       } else if (e.getCode() != Code.CONFLICT) {
         throw e;
       }
@@ -217,6 +230,19 @@ public final class AutoMergeWorker implements AutoCloseable {
                     .leases()
                     .getOwner(Reviews.getTargetRef(snapshot.reviews().getReview(number))));
     federation.synchronize(owner, projectId, Scopes.ofReview(number));
+  }
+
+  private void cancelRequest(
+      Project project, Actor actor, int number, CancelAutoMerge.Builder cancel) {
+    try {
+      executeCommand(
+          project, actor, ReviewCommand.newBuilder().setNumber(number).setCancelAutoMerge(cancel));
+    } catch (RefusedException e) {
+      // INVALID means that the review was closed meanwhile, which voids the request too.
+      if (e.getCode() != Code.INVALID) {
+        throw e;
+      }
+    }
   }
 
   private void executeCommand(Project project, Actor actor, ReviewCommand.Builder command) {

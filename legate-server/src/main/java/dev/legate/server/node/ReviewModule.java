@@ -62,7 +62,8 @@ public final class ReviewModule implements AutoCloseable {
             catalog.suspensions(),
             store,
             mergeChecker,
-            merges);
+            merges,
+            meters);
     indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, meters);
     search =
         new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);

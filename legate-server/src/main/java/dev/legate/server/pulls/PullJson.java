@@ -91,7 +91,7 @@ final class PullJson {
                 "commits", RevisionRanges.listCommits(context.snapshot().reader(), revision).size())
             .put("additions", diff.additions())
             .put("deletions", diff.deletions())
-            .put("changed_files", diff.files().size());
+            .put("changed_files", diff.fileCount());
     pull.set("merged_by", merged ? links.renderUser(review.getClosedBy()) : null);
     if (!Reviews.isOpen(review)) {
       return pull.putNull("mergeable").put("mergeable_state", "unknown");

@@ -36,7 +36,8 @@ final class RescueNoticeRoutes {
   private static ObjectNode toJson(RescueNotices.Entry entry) {
     RescueNotice notice = entry.notice();
     return Json.object()
-        .put("project", entry.project())
+        .put("project", entry.getProjectName())
+        .put("projectDeleted", entry.isProjectDeleted())
         .put("site", notice.getSite())
         .put("ref", notice.getRef())
         .put("rescueRef", notice.getRescueRef())

@@ -1,7 +1,10 @@
 package dev.legate.server.site;
 
 import com.google.common.collect.Iterables;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Authorizer;
@@ -11,35 +14,53 @@ import dev.legate.server.auth.TokenScope;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells users which of their pushes a retired site delivered too late to move their refs. */
+/**
+ * Tells users which of their pushes arrived late: from a retired site, which saved them under other
+ * refs, or in a project that was being deleted, where they kept their refs.
+ */
 public final class RescueNotices {
   private static final int MAX_PUSH_OUTPUT_COUNT = 5;
 
-  /** A notice, with the {@code OWNER/NAME} of its project. */
-  public record Entry(String project, RescueNotice notice) {}
+  /** A notice, with the current state of its project. */
+  public record Entry(Project project, RescueNotice notice) {
+    public String getProjectName() {
+      return CatalogNames.formatFullName(project);
+    }
+
+    public boolean isProjectDeleted() {
+      return project.getLifecycle() == Project.Lifecycle.DELETED;
+    }
+
+    /** Completes a sentence about the ref. */
+    public String describeOutcome() {
+      if (!isProjectDeleted()) {
+        return "is saved as %s, because %s was retired"
+            .formatted(notice.getRescueRef(), notice.getSite());
+      }
+      return project.getPurged()
+          ? "was erased with the project"
+          : "was deleted with project %d, which a site administrator can restore"
+              .formatted(project.getId());
+    }
+  }
 
   private final Catalog catalog;
   private final Authorizer authorizer;
-  private final Federation federation;
 
   public RescueNotices(Catalog catalog, Authorizer authorizer, Federation federation) {
     this.catalog = catalog;
     this.authorizer = authorizer;
-    this.federation = federation;
   }
 
-  /** Returns the user's notices in the projects that the user can still read. */
+  /** Returns the user's notices in deleted projects and in those that the user can still read. */
   public List<Entry> listNotices(Principal user) {
-    // Every push calls this, and most installations never retire a site.
-    if (!federation.hasRetiredSites()) {
-      return List.of();
-    }
-    return catalog.view().listRescueNotices(user.id()).stream()
-        .flatMap(notice ->
-            authorizer
-                .findAccess(user, notice.getProjectId())
-                .map(access -> new Entry(access.fullName(), notice))
-                .stream())
+    CatalogView view = catalog.view();
+    return view.listRescueNotices(user.id()).stream()
+        .map(notice -> new Entry(view.requireProject(notice.getProjectId()), notice))
+        .filter(entry ->
+            entry.isProjectDeleted()
+                || (!entry.notice().getRescueRef().equals(entry.notice().getRef())
+                    && authorizer.findAccess(user, entry.project().getId()).isPresent()))
         .toList();
   }
 
@@ -56,11 +77,11 @@ public final class RescueNotices {
       return List.of();
     }
     List<String> lines = new ArrayList<>();
-    lines.add("A site was retired before it delivered these pushes of yours:");
+    lines.add("These pushes of yours reached the primary too late:");
     for (Entry entry : Iterables.limit(entries, MAX_PUSH_OUTPUT_COUNT)) {
       lines.add(
-          "    %s in %s is saved as %s"
-              .formatted(entry.notice().getRef(), entry.project(), entry.notice().getRescueRef()));
+          "    %s in %s %s"
+              .formatted(entry.notice().getRef(), entry.getProjectName(), entry.describeOutcome()));
     }
     lines.add(
         "Fetch what you need and push it again. Your dashboard lists all %d until you dismiss them:"

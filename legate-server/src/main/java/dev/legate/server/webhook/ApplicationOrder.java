@@ -1,6 +1,7 @@
 package dev.legate.server.webhook;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;

@@ -1,10 +1,11 @@
 package dev.legate.server.webhook;
 
-import static dev.legate.server.webhook.LocalEntries.deleteKey;
-import static dev.legate.server.webhook.LocalEntries.putValue;
+import static dev.legate.core.LocalEntries.deleteKey;
+import static dev.legate.core.LocalEntries.putValue;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.ScanOrder;

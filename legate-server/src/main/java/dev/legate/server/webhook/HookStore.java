@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.LocalEntries;
 import dev.legate.core.LocalView;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;

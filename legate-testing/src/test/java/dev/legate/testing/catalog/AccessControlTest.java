@@ -291,6 +291,21 @@ class AccessControlTest {
     assertThat(
             admin.get("/api/legate/v1/audit-log?actor=" + alice.login()).findValuesAsText("action"))
         .containsExactly("grant.set", "project.set");
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(
+                    replica
+                        .api(cluster.admin())
+                        .getAllPages(
+                            "/api/legate/v1/audit-log?flagged=true&per_page=1&actor=" + bob.login())
+                        .findValuesAsText("project"))
+                .containsExactlyInAnyOrder(project.fullName(), internal.fullName()));
+    assertThat(
+            WebSession.signIn(replica.url(), cluster.admin().token())
+                .get("/-/audit?flagged=true")
+                .body())
+        .contains(project.fullName(), "refs/heads/bangalore/after");
   }
 
   @Test

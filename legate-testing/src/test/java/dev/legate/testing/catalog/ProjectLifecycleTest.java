@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
@@ -72,11 +73,17 @@ class ProjectLifecycleTest {
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> replica.send("GET", project.apiPath(""), null).status() == 404);
-
+    assertThat(git.tryRun("fetch", "origin").stderr()).contains("deleted with pushes of yours");
+    assertThat(WebSession.signIn(cluster.replica().url(), owner.token()).get("/").body())
+        .contains("refs/heads/bangalore/a", "was deleted with project " + id);
+    String otherUrl = cluster.replica().remoteUrl(owner, cluster.createProject(owner));
+    assertThat(git.run("push", otherUrl, "HEAD:refs/heads/bangalore/b").stderr())
+        .contains("refs/heads/bangalore/a in " + project.fullName() + " was deleted");
     cluster
         .primary()
         .api(cluster.admin())
         .post("/api/legate/v1/deleted-repos/" + id + "/restore", null);
+    assertThat(primary.get("/api/legate/v1/rescue-notices")).isEmpty();
     assertThat(primary.get(project.apiPath("/branches")).findValuesAsText("sha"))
         .containsExactly(commitId);
   }

@@ -4,11 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.RepositoryBuilder;
+import org.eclipse.jgit.lib.TreeFormatter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +55,25 @@ class CommitAndRefApiTest {
         .hasSize(8)
         .allSatisfy((commitId, number) -> assertThat(listPulls(commitId)).containsExactly(number));
     assertThat(listPulls(fixture.git.resolveRevision("main"))).isEmpty();
+  }
+
+  @Test
+  void countsChangedFilesBeyondThoseThatADiffLists() throws IOException {
+    fixture.git.run("switch", "--create", "bangalore/wide");
+    try (Repository repository =
+            new RepositoryBuilder().setWorkTree(fixture.git.directory().toFile()).build();
+        ObjectInserter inserter = repository.newObjectInserter()) {
+      ObjectId blobId = inserter.insert(Constants.OBJ_BLOB, new byte[0]);
+      TreeFormatter tree = new TreeFormatter();
+      IntStream.range(0, 30_001)
+          .forEach(index -> tree.append("%05d".formatted(index), FileMode.REGULAR_FILE, blobId));
+      fixture.git.run("read-tree", "--prefix=wide", inserter.insert(tree).name());
+    }
+    fixture.git.run("commit", "--quiet", "--message", "Add files");
+
+    int number = fixture.push(fixture.replica, "-o", "review.create", "HEAD").getFirst();
+
+    assertThat(getJson("/pulls/" + number).path("changed_files").asInt()).isEqualTo(30_001);
   }
 
   @Test

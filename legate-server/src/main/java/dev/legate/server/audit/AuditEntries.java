@@ -1,0 +1,32 @@
+package dev.legate.server.audit;
+
+import static com.google.common.base.Strings.emptyToNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.ProjectView;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Revocation;
+import dev.legate.server.http.Json;
+import java.time.Instant;
+import java.util.List;
+
+/** Renders the records of one log as entries of the audit log. */
+record AuditEntries(CatalogView catalog, ProjectView project) {
+  /** Renders {@code changes}, which are all or some of those in {@code record}. */
+  ObjectNode renderEntry(ProjectRecord record, List<Change> changes, List<Revocation> missed) {
+    ObjectNode entry =
+        Json.object()
+            .put("time", Instant.ofEpochMilli(record.getTimeMillis()).toString())
+            .put("actor", emptyToNull(record.getActor().getLogin()))
+            .put("site", record.getWriterSite())
+            .put("request_id", record.getRequestId())
+            .put("final", project.isFinal(record.getOrigin(), record.getSequence()));
+    changes.stream()
+        .flatMap(new AuditEvents(catalog)::describeChange)
+        .forEach(entry.putArray("events")::add);
+    missed.stream().map(Revocation::getReason).distinct().forEach(entry.putArray("flags")::add);
+    return entry;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.legate.server.audit;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.ProjectView;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Revocation;
+import dev.legate.federation.Federation;
+import dev.legate.server.audit.proto.FlaggedWrite;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * At the primary, checks the logs of the shards that this node leads, and fills {@link
+ * FlaggedWrites}.
+ */
+final class RevocationChecker {
+  private static final Logger logger = LoggerFactory.getLogger(RevocationChecker.class);
+
+  /** Without a flagged write, progress is stored this rarely. A new leader repeats the rest. */
+  private static final int RECORDS_PER_BATCH = 1000;
+
+  private static final int MAX_WRITES_PER_BATCH = 20;
+
+  /** The project's own log lists all changes. */
+  private static final int MAX_CHANGES_PER_WRITE = 20;
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final FlaggedWrites index;
+  private final FailureIsolator isolator;
+  private final Counter flaggedCount;
+  private final Set<Integer> acquiredShardIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Integer> shardIdsByChangedProject = new ConcurrentHashMap<>();
+  private final Map<Long, Long> checkedPositions = new HashMap<>();
+
+  private record LogPosition(long projectId, long position) {}
+
+  RevocationChecker(
+      SiteCluster cluster, Federation federation, FlaggedWrites index, MeterRegistry meters) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.index = index;
+    this.isolator = new FailureIsolator("audit", meters);
+    this.flaggedCount = meters.counter("legate.audit.flagged.writes");
+    cluster.addRecordListener((shardId, projectId, _) -> {
+      if (projectId != CATALOG_ID) {
+        shardIdsByChangedProject.put(projectId, shardId);
+      }
+    });
+    cluster.addLeadershipListener((shardId, leader) -> {
+      if (leader) {
+        acquiredShardIds.add(shardId);
+      }
+    });
+  }
+
+  void checkNewRecords() {
+    if (!cluster.isReady() || !federation.isPrimary()) {
+      return;
+    }
+    // A restored primary may lack revocations until it has recovered.
+    federation.requireReadable();
+    List.copyOf(acquiredShardIds).forEach(this::markAllProjectsChanged);
+    Multimaps.asMap(ImmutableMap.copyOf(shardIdsByChangedProject).asMultimap().inverse())
+        .forEach((shardId, projectIds) -> {
+          if (cluster.isLeader(shardId)) {
+            isolator.runTask("shard " + shardId, () -> checkProjects(shardId, projectIds));
+          }
+        });
+  }
+
+  private void markAllProjectsChanged(int shardId) {
+    new CatalogView(cluster.syncCatalog())
+        .streamProjectsById(0)
+        .filter(project -> cluster.locate(project.getId()).shardId() == shardId)
+        .forEach(project -> shardIdsByChangedProject.put(project.getId(), shardId));
+    acquiredShardIds.remove(shardId);
+  }
+
+  private void checkProjects(int shardId, Set<Long> projectIds) {
+    Set<Long> unfinishedIds = new HashSet<>(projectIds);
+    shardIdsByChangedProject.keySet().removeAll(projectIds);
+    try (ShardHandle shard = cluster.readShard(shardId)) {
+      // Read second, so that it has every revocation that preceded the records.
+      CatalogView catalog = new CatalogView(cluster.syncCatalog());
+      unfinishedIds.removeIf(projectId -> checkBatch(catalog, shard.project(projectId)));
+    } finally {
+      unfinishedIds.forEach(projectId -> shardIdsByChangedProject.put(projectId, shardId));
+    }
+  }
+
+  /** Returns whether the batch reached the end of the log. */
+  private boolean checkBatch(CatalogView catalog, ProjectView project) {
+    long projectId = project.projectId();
+    LogState log = project.log().state();
+    long storedPosition = index.getCheckedPosition(projectId);
+    long start =
+        Longs.max(
+            storedPosition, log.getTrimmedPosition(), checkedPositions.getOrDefault(projectId, 0L));
+    RevokedWrites revokedWrites = new RevokedWrites(catalog, projectId);
+    List<FlaggedWrite> writes = new ArrayList<>();
+    AtomicLong position = new AtomicLong(start);
+    project
+        .log()
+        .scan(
+            start + 1,
+            logged -> {
+              isolator.runTask(
+                  new LogPosition(projectId, logged.position()),
+                  () -> {
+                    List<Revocation> missed = revokedWrites.listMissedRevocations(logged.record());
+                    if (!missed.isEmpty()) {
+                      writes.add(reportWrite(catalog, project, logged.record(), missed));
+                    }
+                  });
+              position.set(logged.position());
+              return logged.position() < start + RECORDS_PER_BATCH
+                  && writes.size() < MAX_WRITES_PER_BATCH;
+            });
+    if (!writes.isEmpty() || position.get() >= storedPosition + RECORDS_PER_BATCH) {
+      index.appendWrites(projectId, storedPosition, position.get(), writes);
+      flaggedCount.increment(writes.size());
+    }
+    checkedPositions.put(projectId, position.get());
+    return position.get() >= log.getPosition();
+  }
+
+  private static FlaggedWrite reportWrite(
+      CatalogView catalog, ProjectView project, ProjectRecord record, List<Revocation> missed) {
+    logger.warn(
+        "Write after revocation: project={}, user={}, site={}, reason={}",
+        CatalogNames.formatFullName(catalog.requireProject(project.projectId())),
+        record.getActor().getLogin(),
+        record.getOrigin(),
+        missed.getFirst().getReason());
+    List<Change> changes = record.getChangesList().stream().limit(MAX_CHANGES_PER_WRITE).toList();
+    ObjectNode entry = new AuditEntries(catalog, project).renderEntry(record, changes, missed);
+    return FlaggedWrite.newBuilder()
+        .setProjectId(project.projectId())
+        .setActor(record.getActor().getLogin())
+        .setEntry(entry.put("truncated", changes.size() < record.getChangesCount()).toString())
+        .build();
+  }
+}

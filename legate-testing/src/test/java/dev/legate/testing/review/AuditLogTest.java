@@ -1,0 +1,43 @@
+package dev.legate.testing.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestProject;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditLogTest {
+  @Test
+  void listsVotesDeletionsMembersAndVisibilityOfOneProjectInOrder(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(directory);
+    TestProject project = fixture.project;
+    RestClient api = fixture.replica.api(fixture.asha);
+    int number = fixture.openReview(fixture.replica, "fix", "app.txt", "fixed\n");
+
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    api.patch(project.apiPath(""), Map.of("visibility", "internal"));
+    fixture.cluster.createProject(fixture.asha, fixture.ben);
+    long commentId = fixture.commentOnLine(fixture.replica, number, 1, "Why?");
+    api.delete(project.apiPath("/collaborators/" + fixture.chen.login()));
+    api.delete(project.apiPath("/pulls/comments/" + commentId));
+
+    JsonNode entries = api.getAllPages(project.legateApiPath("/audit-log?per_page=1"));
+    assertThat(entries.findValuesAsText("action"))
+        .filteredOn(action -> action.matches("(review|grant|project)\\..*"))
+        .containsExactly(
+            "review.comment_deleted",
+            "grant.remove",
+            "review.comment",
+            "project.set",
+            "review.approved",
+            "review.opened",
+            "grant.set",
+            "grant.set",
+            "project.set");
+    assertThat(entries.findValuesAsText("visibility")).containsExactly("internal", "private");
+  }
+}
