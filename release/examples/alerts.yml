@@ -45,6 +45,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The replication of a project has stopped at {{ $labels.site }}."
+      - alert: LegateStreamStalled
+        expr: sum by (site, peer) (legate_stream_stalled) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A project's writes at {{ $labels.site }} do not reach {{ $labels.peer }}, although the link is up."
       - alert: LegateSitesDiffer
         expr: legate_verify_different_projects > 0
         labels: {severity: critical}

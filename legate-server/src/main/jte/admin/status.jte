@@ -4,6 +4,7 @@
 @import dev.legate.server.web.admin.SitePages
 @import dev.legate.server.web.page.Page
 @import java.util.List
+@import java.util.Map
 @param Page page
 @param SiteStatus status
 @param List<SitePages.LinkView> links
@@ -26,5 +27,22 @@
     @else
       <li class="muted">None.</li>
     @endfor
+  </ul>
+</section>
+<section class="card">
+  <div class="card-header"><h2>Stalled streams</h2></div>
+  <ul class="item-list">
+    @for(SiteStatus.Peer peer : status.peers())
+      @for(Map.Entry<Long, String> stall : peer.stalls().entrySet())
+        <li>
+          <span class="badge danger">stalled</span>
+          <strong>${catalog.findProject(stall.getKey()).map(CatalogNames::formatFullName).orElse("project " + stall.getKey())} → ${peer.link().site()}</strong>
+          <span class="grow">${stall.getValue()}</span>
+        </li>
+      @endfor
+    @endfor
+    @if(status.peers().stream().allMatch(peer -> peer.stalls().isEmpty()))
+      <li class="muted">None.</li>
+    @endif
   </ul>
 </section>

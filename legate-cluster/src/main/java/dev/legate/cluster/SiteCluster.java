@@ -9,6 +9,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.stream.RecordParts;
 import java.util.List;
 
 /**
@@ -22,7 +23,7 @@ public interface SiteCluster {
   int METADATA_SHARD_ID = 0;
 
   /** The size limit of one encoded command. Larger content travels as files. */
-  int MAX_COMMAND_BYTES = 4 << 20;
+  int MAX_COMMAND_BYTES = RecordParts.MAX_COMMAND_BYTES;
 
   String site();
 

@@ -8,6 +8,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -25,6 +26,7 @@ import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.RecordReceiver;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -94,6 +96,7 @@ public final class ShardStateMachine {
         }
         log.acknowledge(command.getAcknowledge());
       }
+      case STORE_RECORD_PART -> RecordParts.store(tables, site, command.getStoreRecordPart());
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
       case PRUNE_OBJECTS -> log.advancePruneEpoch(command.getPruneObjects());
       case LOCAL_WRITE -> {
@@ -124,11 +127,16 @@ public final class ShardStateMachine {
     }
     requireCurrentAttempt(tables, command);
     requireCurrentPruneEpoch(log, command.getObjects());
+    RecordParts.requireDeliverable(command.getObjects());
     return runHandler(tables, command, CommandHandlers::handle);
   }
 
   private Outcome receiveRecord(MutableTables tables, Command command) {
-    RecordReceiver receiver = new RecordReceiver(tables, site, command.getApplyRecord());
+    Optional<ApplyRecord> delivery = RecordParts.assemble(tables, site, command.getApplyRecord());
+    if (delivery.isEmpty()) {
+      return accept(List.of(), false);
+    }
+    RecordReceiver receiver = new RecordReceiver(tables, site, delivery.get());
     if (receiver.isDuplicate()) {
       return accept(List.of(), false);
     }

@@ -90,9 +90,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     leaseDefaults = new LeaseDefaults(site, links, calls, router);
 
     leaseReconciler = new LeaseReconciler(site, links, leaseSteps);
-    DigestExchange digests = new DigestExchange(site, transport);
+
     monitor = new SiteMonitor(site, links, streams, meters);
-    verifier = new SiteVerifier(site, links, digests, meters);
+    DigestExchange digests = new DigestExchange(site, transport, monitor);
+    verifier = new SiteVerifier(site, links, digests, monitor, meters);
     recovery = new SiteRecovery(site, transport, digests, meters);
     membership = new SiteMembership(site, links, recovery, initializer);
 

@@ -2,6 +2,7 @@ package dev.legate.federation;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,7 @@ public record SiteStatus(
    * What this site has yet to deliver to one peer, and how fast it does.
    *
    * @param lag the age of the oldest pending record
+   * @param stalls by project ID, why a stream makes no progress although the link is up
    */
   public record Peer(
       PeerState link,
@@ -29,14 +31,15 @@ public record SiteStatus(
       long pendingProjects,
       double recordsPerSecond,
       double bytesPerSecond,
-      Duration lag) {
+      Duration lag,
+      Map<Long, String> stalls) {
 
-    /** Returns the time to drain at the current rates, or empty if nothing is being delivered. */
+    /** Returns the time to drain at the current rates, or empty if the outbox is not draining. */
     public Optional<Duration> estimateTimeRemaining() {
       if (pendingRecords == 0) {
         return Optional.of(Duration.ZERO);
       }
-      if (!link.connected() || bytesPerSecond < 1) {
+      if (!link.connected() || bytesPerSecond < 1 || !stalls.isEmpty()) {
         return Optional.empty();
       }
       return Optional.of(Duration.ofSeconds((long) Math.ceil(pendingBytes / bytesPerSecond)));

@@ -16,8 +16,10 @@ import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
 import java.io.Console;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +74,9 @@ public final class SiteCommand {
         new Column("REMAINING", DrainProgress::formatRemaining));
     for (JsonNode stream : status.path("stoppedStreams")) {
       options.getOut().println(describeStoppedStream(stream));
+    }
+    for (JsonNode stream : status.path("stalledStreams")) {
+      options.getOut().println(describeStalledStream(stream));
     }
   }
 
@@ -142,7 +147,8 @@ public final class SiteCommand {
 
   @Command(
       name = "verify",
-      description = "Compare the refs of every project with each peer. Exits with 1 if any differ.")
+      description =
+          "Compare the refs of every project with each peer. Exits with 1 if a project differs, is stopped or is stalled.")
   int verifyProjects(@Mixin ClientOptions options) {
     RestClient client = options.createClient();
     ObjectNode report = JsonNodeFactory.instance.objectNode();
@@ -159,7 +165,7 @@ public final class SiteCommand {
         for (JsonNode project : page) {
           String verdict = project.path("result").asText();
           verdicts.add(verdict);
-          if (verdict.equals("different") || verdict.equals("stopped")) {
+          if (!verdict.equals("equal") && !verdict.equals("in_transit")) {
             problems.add(((ObjectNode) project).put("peer", site));
           }
         }
@@ -167,7 +173,7 @@ public final class SiteCommand {
     }
     options.printResult(
         report.put("equal", verdicts.count("equal")).put("inTransit", verdicts.count("in_transit")),
-        "%d equal, %d not compared because records are in transit, %d different or stopped."
+        "%d equal, %d not compared because records are in transit, %d different, stopped or stalled."
             .formatted(verdicts.count("equal"), verdicts.count("in_transit"), problems.size()));
     if (!problems.isEmpty() && !options.isJson()) {
       options.printTable(
@@ -208,6 +214,7 @@ public final class SiteCommand {
     boolean terminal =
         Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     DrainProgress progress = new DrainProgress(options.getErr(), terminal);
+    Set<String> reportedProjects = new HashSet<>();
     while (true) {
       JsonNode status = client.get(STATUS_PATH);
       if (progress.update(status.path("peers").valueStream().filter(peerFilter).toList())) {
@@ -215,6 +222,12 @@ public final class SiteCommand {
       }
       if (!status.path("stoppedStreams").isEmpty()) {
         throw new CommandException(describeStoppedStream(status.path("stoppedStreams").path(0)));
+      }
+      // Unlike a stopped stream, a stalled one keeps trying, so the wait continues.
+      for (JsonNode stream : status.path("stalledStreams")) {
+        if (reportedProjects.add(stream.path("project").asText())) {
+          options.getErr().println((terminal ? "\n" : "") + describeStalledStream(stream));
+        }
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -240,6 +253,14 @@ public final class SiteCommand {
       response = client.get(path);
     }
     return response;
+  }
+
+  private static String describeStalledStream(JsonNode stream) {
+    return "Replication of %s to %s is stalled: %s"
+        .formatted(
+            stream.path("project").asText(),
+            stream.path("peer").asText(),
+            stream.path("reason").asText());
   }
 
   private static String describeStoppedStream(JsonNode stream) {

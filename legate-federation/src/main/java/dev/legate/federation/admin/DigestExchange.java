@@ -31,6 +31,8 @@ import dev.legate.federation.site.LocalSite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -48,7 +50,7 @@ public final class DigestExchange {
           "Federation/Digest", DigestRequest.getDefaultInstance(), DigestList.getDefaultInstance());
 
   /** One project as a peer had it, and as this site had it afterwards. */
-  record DigestPair(ProjectDigest local, ProjectDigest remote) {
+  record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<String> remoteStall) {
     long getProjectId() {
       return local.getProjectId();
     }
@@ -67,7 +69,7 @@ public final class DigestExchange {
   private final SiteTransport transport;
   private final ShardQueries<DigestRequest, DigestList> queries;
 
-  public DigestExchange(LocalSite site, SiteTransport transport) {
+  public DigestExchange(LocalSite site, SiteTransport transport, SiteMonitor monitor) {
     this.site = site;
     this.transport = transport;
     this.queries =
@@ -75,7 +77,10 @@ public final class DigestExchange {
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
-        (sender, _, request) -> digestProjects(request.toBuilder().setPeer(sender).build()));
+        (sender, _, request) ->
+            digestProjects(request.toBuilder().setPeer(sender).build()).toBuilder()
+                .putAllStalls(request.getScanRefs() ? monitor.listStalls(sender) : Map.of())
+                .build());
   }
 
   /** Returns the IDs above {@code afterId} of the catalog and of projects that hold data. */
@@ -113,15 +118,23 @@ public final class DigestExchange {
         DigestRequest.newBuilder().setScanRefs(peerOptions.getScanRefs());
     projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
     List<ProjectDigest> sent = digestProjects(request.build()).getDigestsList();
-    List<ProjectDigest> remote =
+    DigestList response =
         transport
             .openRoute(peer, CATALOG_ID)
-            .sendBulk(EXCHANGE, peerOptions.toBuilder().addAllDigests(sent).build())
-            .getDigestsList();
+            .sendBulk(EXCHANGE, peerOptions.toBuilder().addAllDigests(sent).build());
+    List<ProjectDigest> remote = response.getDigestsList();
     List<ProjectDigest> local =
         digestProjects(request.setPeer(peer).clearDigests().addAllDigests(remote).build())
             .getDigestsList();
-    return Streams.zip(local.stream(), remote.stream(), DigestPair::new).toList();
+    return Streams.zip(
+            local.stream(),
+            remote.stream(),
+            (ours, theirs) ->
+                new DigestPair(
+                    ours,
+                    theirs,
+                    Optional.ofNullable(response.getStallsMap().get(ours.getProjectId()))))
+        .toList();
   }
 
   /** Returns this site's digests in the order of their project IDs. */

@@ -63,6 +63,7 @@ final class NodeReporter {
               .setRecordsPerSecond(delivery.getRecordsPerSecond())
               .setBytesPerSecond(delivery.getBytesPerSecond())
               .setPendingBytes(getTotals(ledShards, link.peer()).getByteCount())
+              .putAllStalls(streams.stalls().listStalls(link.peer()))
               .build());
     }
     return report.build();

@@ -87,6 +87,11 @@ public final class SiteMonitor {
             .toList());
   }
 
+  /** Returns, by project ID, why streams of this site to {@code peer} are stalled. */
+  Map<Long, String> listStalls(String peer) {
+    return collectStalls(queryNodes(), peer);
+  }
+
   /** Refuses with OVERLOADED while the outbox for any peer is above its limit. */
   public void requireOutboxSpace() {
     long limitBytes = site.config().outboxLimitBytes();
@@ -126,6 +131,9 @@ public final class SiteMonitor {
   }
 
   private double estimateRemainingSeconds(String peer) {
+    if (!collectStalls(lastReports, peer).isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
     long pendingBytes = streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum();
     return pendingBytes == 0
         ? 0
@@ -150,7 +158,8 @@ public final class SiteMonitor {
         totals.getProjectCount(),
         streamLinks(nodeReports, peer).mapToDouble(LinkReport::getRecordsPerSecond).sum(),
         streamLinks(nodeReports, peer).mapToDouble(LinkReport::getBytesPerSecond).sum(),
-        Duration.ofMillis(totals.getLagMillis()));
+        Duration.ofMillis(totals.getLagMillis()),
+        collectStalls(nodeReports, peer));
   }
 
   /**
@@ -180,6 +189,12 @@ public final class SiteMonitor {
         .stream()
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  private static Map<Long, String> collectStalls(List<NodeReport> reports, String peer) {
+    Map<Long, String> stalls = new TreeMap<>();
+    streamLinks(reports, peer).forEach(link -> stalls.putAll(link.getStallsMap()));
+    return stalls;
   }
 
   private static Stream<LinkReport> streamLinks(List<NodeReport> reports, String peer) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -39,11 +40,13 @@ public final class SiteVerifier {
     /** Both sites have the same records, but different refs. */
     DIFFERENT,
     /** The project's replication is stopped at one of the sites. */
-    STOPPED
+    STOPPED,
+    /** Records in one direction make no progress although the link is up. */
+    STALLED
   }
 
-  /** The verdict on one project, with the stream fault if it is stopped. */
-  public record Result(long projectId, Verdict verdict, String streamFault) {}
+  /** The verdict on one project, with the reason if it is stopped or stalled. */
+  public record Result(long projectId, Verdict verdict, String reason) {}
 
   /** A handshake that covered all projects while the link had been up since a certain time. */
   private record Handshake(Instant connectedSince, Deadline expiry) {}
@@ -51,14 +54,21 @@ public final class SiteVerifier {
   private final LocalSite site;
   private final Links links;
   private final DigestExchange digests;
+  private final SiteMonitor monitor;
   private final Counter rollbackCounter;
   private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
   private final Set<Map.Entry<String, Long>> differentProjects = ConcurrentHashMap.newKeySet();
 
-  public SiteVerifier(LocalSite site, Links links, DigestExchange digests, MeterRegistry meters) {
+  public SiteVerifier(
+      LocalSite site,
+      Links links,
+      DigestExchange digests,
+      SiteMonitor monitor,
+      MeterRegistry meters) {
     this.site = site;
     this.links = links;
     this.digests = digests;
+    this.monitor = monitor;
     this.rollbackCounter = meters.counter("legate.verify.rollbacks");
     Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
   }
@@ -105,10 +115,16 @@ public final class SiteVerifier {
   private List<Result> verifyProjects(String peer, List<Long> projectIds, boolean scanRefs) {
     List<Result> results = new ArrayList<>();
     List<Long> rolledBackIds = new ArrayList<>();
+    Map<Long, String> stalls = scanRefs ? monitor.listStalls(peer) : Map.of();
     for (DigestPair pair : digests.compare(peer, projectIds, scanRefs)) {
       long projectId = pair.getProjectId();
       Verdict verdict = judge(pair);
-      results.add(new Result(projectId, verdict, pair.getStreamFault()));
+      results.add(
+          Optional.ofNullable(stalls.get(projectId))
+              .or(() -> pair.remoteStall().map(reason -> "at %s: %s".formatted(peer, reason)))
+              .filter(_ -> verdict == Verdict.IN_TRANSIT || verdict == Verdict.EQUAL)
+              .map(reason -> new Result(projectId, Verdict.STALLED, reason))
+              .orElseGet(() -> new Result(projectId, verdict, pair.getStreamFault())));
       if (verdict == Verdict.DIFFERENT && differentProjects.add(Map.entry(peer, projectId))) {
         logger.error(
             "Project {} has the same records as at site {}, but different refs", projectId, peer);

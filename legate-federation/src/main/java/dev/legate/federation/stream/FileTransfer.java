@@ -31,16 +31,18 @@ public final class FileTransfer {
   private final Route route;
   private final StoredFile file;
   private final FileStore files;
+  private final ProgressListener listener;
   private final AtomicLong receivedBytes = new AtomicLong();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** The chunks in flight, plus one while more may follow. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  private FileTransfer(LocalSite site, Route route, StoredFile file) {
+  private FileTransfer(LocalSite site, Route route, StoredFile file, ProgressListener listener) {
     this.site = site;
     this.route = route;
     this.file = file;
+    this.listener = listener;
     this.files = site.getObjects(route.projectId()).files();
   }
 
@@ -52,9 +54,18 @@ public final class FileTransfer {
    */
   public static CompletableFuture<Void> sendAll(
       LocalSite site, Route route, List<StoredFile> files, LongFunction<Permit> window) {
+    return sendAll(site, route, files, window, (_, _) -> {});
+  }
+
+  static CompletableFuture<Void> sendAll(
+      LocalSite site,
+      Route route,
+      List<StoredFile> files,
+      LongFunction<Permit> window,
+      ProgressListener listener) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (StoredFile file : files) {
-      FileTransfer transfer = new FileTransfer(site, route, file);
+      FileTransfer transfer = new FileTransfer(site, route, file, listener);
       transfer.sendChunks(window);
       transfers.add(transfer.completion);
       if (transfer.completion.isCompletedExceptionally()) {
@@ -86,6 +97,7 @@ public final class FileTransfer {
     try (permit) {
       FileProgress progress = route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(offset, length));
       receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
+      listener.onStored(file.getSha256(), progress.getReceivedBytes());
       if (progress.getComplete()) {
         completion.complete(null);
       }

@@ -8,18 +8,22 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.policy.BacklogCredit;
+import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.FlowControl;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.proto.DeliveredRecord;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
@@ -36,6 +40,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,7 +123,9 @@ final class ProjectStream implements AutoCloseable {
     if (snapshots.needsSnapshot(acknowledged)) {
       acknowledged =
           snapshots.sendSnapshot(
-              route, byteCount -> acquireChunkPermit(byteCount, key.projectId() == CATALOG_ID));
+              route,
+              byteCount -> acquireChunkPermit(byteCount, key.projectId() == CATALOG_ID),
+              trackProgress(/* position= */ 0));
     }
     snapshots.discardSnapshot();
     VersionVector sent = acknowledged;
@@ -138,18 +145,25 @@ final class ProjectStream implements AutoCloseable {
         boolean live = isLive(batch);
         flowControl.setUrgent(flow, batch.records().getFirst().position() <= urgentPosition.get());
         Content content = readContent(batch, live);
+        LongFunction<Permit> window =
+            byteCount -> requireNoFailure(deliveries, acquireChunkPermit(byteCount, live));
+        ProgressListener progress = trackProgress(batch.records().getFirst().position());
         CompletableFuture<Void> transfer =
-            FileTransfer.sendAll(
-                site,
-                route,
-                content.files(),
-                byteCount -> requireNoFailure(deliveries, acquireChunkPermit(byteCount, live)));
+            FileTransfer.sendAll(site, route, content.files(), window, progress);
         if (content.isAwaitedByReceiver()) {
           // The receiver would report the transfer's failure only after a timeout.
           deliveries.add(transfer);
           var _ = transfer.whenComplete((_, _) -> wake());
         } else {
           filesSent = CompletableFuture.allOf(filesSent, transfer);
+        }
+        for (LoggedRecord logged : batch.records()) {
+          List<RecordPart> parts = RecordParts.split(logged, RecordParts.PART_BYTES);
+          if (!parts.isEmpty()) {
+            filesSent =
+                CompletableFuture.allOf(
+                    filesSent, PartTransfer.sendAll(site.tasks(), route, parts, window, progress));
+          }
         }
         Permit permit = requireNoFailure(deliveries, acquireDeliveryPermit(batch, content));
         deliveries.add(startDelivery(route, batch, content, permit, filesSent, acknowledged));
@@ -222,6 +236,11 @@ final class ProjectStream implements AutoCloseable {
         && site.topology().getNextHop(writer).equals(key.peer());
   }
 
+  private ProgressListener trackProgress(long position) {
+    return (contentId, offset) ->
+        context.progress().recordStored(key.projectId(), position, contentId, offset);
+  }
+
   private Permit acquireChunkPermit(long byteCount, boolean live) {
     Permit permit =
         live
@@ -289,10 +308,14 @@ final class ProjectStream implements AutoCloseable {
       Delivery.Builder delivery =
           Delivery.newBuilder().setAfter(batch.after()).setSenderApplied(log.getApplied());
       for (LoggedRecord logged : batch.records()) {
-        delivery
-            .addRecordsBuilder()
-            .setEncodedRecord(logged.encoded())
-            .setObjects(getPayload(project.view(), logged));
+        DeliveredRecord.Builder delivered =
+            delivery.addRecordsBuilder().setObjects(getPayload(project.view(), logged));
+        ApplyRecord.Builder content = RecordParts.describeDelivery(logged, RecordParts.PART_BYTES);
+        if (content.hasStoredRecord()) {
+          delivered.setStoredRecord(content.getStoredRecord());
+        } else {
+          delivered.setEncodedRecord(content.getEncodedRecord());
+        }
       }
       return delivery.build();
     }

@@ -46,7 +46,7 @@ final class SnapshotSender {
   }
 
   /** Returns what the peer has applied afterwards. */
-  VersionVector sendSnapshot(Route route, LongFunction<Permit> window) {
+  VersionVector sendSnapshot(Route route, LongFunction<Permit> window, ProgressListener progress) {
     if (snapshot == null) {
       snapshot = openSnapshot();
     }
@@ -60,7 +60,7 @@ final class SnapshotSender {
         throw new RefusedException(
             Code.STREAM_GAP, key.peer() + " has records that the snapshot lacks");
       }
-      snapshot.send(route, window);
+      snapshot.send(route, window, progress);
       applied = snapshot.getApplied();
       logger.info("Sent a snapshot of project {} to site {}", key.projectId(), key.peer());
     }

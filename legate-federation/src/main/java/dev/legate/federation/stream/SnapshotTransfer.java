@@ -59,16 +59,19 @@ final class SnapshotTransfer implements AutoCloseable {
     return project.view().log().getApplied();
   }
 
-  void send(Route route, LongFunction<Permit> window) {
+  void send(Route route, LongFunction<Permit> window, ProgressListener progress) {
     while (installedChunk == null || !installedChunk.getLast()) {
       ProjectSnapshotChunk chunk =
           ProjectSnapshots.readChunk(project.view(), installedChunk, MAX_CHUNK_BYTES);
       SnapshotDelivery delivery =
           SnapshotDelivery.newBuilder().setChunk(chunk).setObjects(selectObjects(chunk)).build();
-      Tasks.await(FileTransfer.sendAll(site, route, delivery.getObjects().getFilesList(), window));
+      Tasks.await(
+          FileTransfer.sendAll(
+              site, route, delivery.getObjects().getFilesList(), window, progress));
       try (Permit _ = window.apply(delivery.getSerializedSize())) {
         route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, delivery);
         installedChunk = chunk;
+        progress.onStored("snapshot chunks", chunk.getIndex() + 1L);
       } catch (RefusedException e) {
         if (e.getCode() == Code.STREAM_GAP) {
           // The chunks start again, but the files that the peer has are not sent again.

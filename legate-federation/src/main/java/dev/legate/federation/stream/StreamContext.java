@@ -16,4 +16,5 @@ record StreamContext(
     PeerLink link,
     Acknowledgements acknowledgements,
     DeliveryMeters meters,
+    StreamProgress progress,
     Semaphore snapshotSlots) {}

@@ -7,19 +7,21 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Acknowledge;
-import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.BacklogGate;
@@ -43,6 +45,11 @@ import java.util.function.Supplier;
 public final class StreamReceiver {
   static final SiteMethod<Delivery, DeliveryResult> DELIVER =
       new SiteMethod<>("Deliver", Delivery.parser(), DeliveryResult.parser());
+
+  /** Answers with the index of the next part that the receiver lacks. */
+  static final SiteMethod<RecordPart, Int32Value> STORE_PART =
+      new SiteMethod<>("StoreRecordPart", RecordPart.parser(), Int32Value.parser());
+
   static final SiteMethod<SnapshotDelivery, Empty> INSTALL_SNAPSHOT =
       new SiteMethod<>("InstallSnapshot", SnapshotDelivery.parser(), Empty.parser());
 
@@ -71,12 +78,16 @@ public final class StreamReceiver {
         FileReceiver.SEND_CHUNK,
         Callers.PEERS_AND_RETIRED_SITES,
         (_, projectId, chunk) -> files.receiveChunk(projectId, chunk));
+    transport.register(
+        STORE_PART,
+        Callers.PEERS_AND_RETIRED_SITES,
+        (_, projectId, part) -> storePart(projectId, part));
     transport.register(DELIVER, Callers.PEERS_AND_RETIRED_SITES, this::receiveDelivery);
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotChunk);
   }
 
   private DeliveryResult receiveDelivery(String sender, long projectId, Delivery delivery) {
-    if (!site.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId)) {
+    if (isPurged(projectId)) {
       // The project was purged here before the sender stored its last acknowledgement.
       return DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build();
     }
@@ -90,6 +101,21 @@ public final class StreamReceiver {
     } catch (RefusedException e) {
       return readResult(projectId).setRefusal(e.getRefusal()).build();
     }
+  }
+
+  private Int32Value storePart(long projectId, RecordPart part) {
+    if (!isPurged(projectId)) {
+      commit(
+          projectId,
+          List.of(site.newCommand(projectId).setStoreRecordPart(part).build()),
+          /* backlog= */ true);
+    }
+    return Int32Value.of(
+        site.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
+  }
+
+  private boolean isPurged(long projectId) {
+    return !site.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId);
   }
 
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
@@ -169,10 +195,10 @@ public final class StreamReceiver {
       // Only within one origin's stream does a record apply strictly after its predecessors.
       SetMultimap<String, ByteString> pendingIdsByOrigin = HashMultimap.create();
       for (IncomingRecord incoming : records) {
-        if (VersionVectors.covers(received, incoming.record())) {
+        if (VersionVectors.covers(received, incoming.header())) {
           continue;
         }
-        Set<ByteString> pendingIds = pendingIdsByOrigin.get(incoming.record().getOrigin());
+        Set<ByteString> pendingIds = pendingIdsByOrigin.get(incoming.header().getOrigin());
         Optional<MissingContent> missing =
             Payloads.findMissing(project.objects(), incoming.objects(), pendingIds);
         if (missing.isPresent()) {
@@ -189,14 +215,14 @@ public final class StreamReceiver {
     if (plan.records().isEmpty()) {
       return plan.received();
     }
-    ApplyRecord.Builder delivery =
-        ApplyRecord.newBuilder().setSender(sender).setRecovering(site.isRecovering());
+    boolean recovering = site.isRecovering();
     Command template = site.newCommand(projectId).build();
     VersionVector applied = plan.received();
     List<Command> commands = new ArrayList<>();
     for (IncomingRecord incoming : plan.records()) {
       Command.Builder command =
-          template.toBuilder().setApplyRecord(delivery.setEncodedRecord(incoming.encoded()));
+          template.toBuilder()
+              .setApplyRecord(incoming.toApplyRecord().setSender(sender).setRecovering(recovering));
       if (incoming.objects().getSerializedSize() > 0) {
         command.setObjects(incoming.objects().toBuilder().setPruneEpoch(plan.pruneEpoch()));
         site.cluster().replicateFiles(projectId, incoming.objects());
@@ -204,6 +230,11 @@ public final class StreamReceiver {
       commands.add(command.build());
       applied = incoming.addTo(applied);
     }
+    commit(projectId, commands, backlog);
+    return applied;
+  }
+
+  private void commit(long projectId, List<Command> commands, boolean backlog) {
     Supplier<List<CommandResult>> commit = () -> site.cluster().submitAll(commands);
     List<CommandResult> results =
         backlog
@@ -211,7 +242,6 @@ public final class StreamReceiver {
                 site.cluster().locate(projectId).shardId(), getWaitTimeout(), commit)
             : commit.get();
     results.forEach(RefusedException::requireAccepted);
-    return applied;
   }
 
   private Empty installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
@@ -71,6 +72,7 @@ public final class StreamScheduler implements RecordListener {
   private final SiteTransport transport;
   private final MeterRegistry meters;
   private final Acknowledgements acknowledgements;
+  private final StallMonitor stalls;
   private final ConcurrentMap<String, PeerStreams> peers = new ConcurrentHashMap<>();
   private final ConcurrentMap<StreamKey, String> peerFaults = new ConcurrentHashMap<>();
 
@@ -81,6 +83,7 @@ public final class StreamScheduler implements RecordListener {
     this.transport = transport;
     this.meters = meters;
     this.acknowledgements = new Acknowledgements(site);
+    this.stalls = new StallMonitor(site, links, meters);
     site.cluster().rpcServer().register(EXPEDITE, (_, request) -> expediteAsLeader(request));
   }
 
@@ -91,6 +94,7 @@ public final class StreamScheduler implements RecordListener {
             site.config().acknowledgementInterval(),
             acknowledgements::flush);
     site.tasks().repeat("scan outboxes", SCAN_INTERVAL, this::startScans);
+    stalls.start();
   }
 
   @Override
@@ -123,6 +127,10 @@ public final class StreamScheduler implements RecordListener {
             .setPosition(log.getPosition())
             .build();
     site.tasks().start("expedite a stream", () -> sendToLeader(request));
+  }
+
+  public StallMonitor stalls() {
+    return stalls;
   }
 
   public DeliveryMeters getMeters(String peer) {
@@ -231,7 +239,13 @@ public final class StreamScheduler implements RecordListener {
     ProjectStream stream =
         new ProjectStream(
             new StreamContext(
-                site, transport, link, acknowledgements, peer.meters, peer.snapshotSlots),
+                site,
+                transport,
+                link,
+                acknowledgements,
+                peer.meters,
+                stalls.getProgress(link.peer()),
+                peer.snapshotSlots),
             key);
     // A partial snapshot outlasts a cut, so that it resumes with the same pack.
     BooleanSupplier active =
@@ -269,6 +283,10 @@ public final class StreamScheduler implements RecordListener {
         stream.deliverOutbox(active);
         break;
       } catch (RuntimeException e) {
+        stalls
+            .getProgress(key.peer())
+            .recordFailure(
+                key.projectId(), Objects.requireNonNullElseGet(e.getMessage(), e::toString));
         if (e instanceof RefusedException refused && refused.getCode() == Code.STREAM_FAULT) {
           peerFaults.put(key, refused.getRefusal().getMessage());
         } else if (e instanceof UncheckedIOException) {

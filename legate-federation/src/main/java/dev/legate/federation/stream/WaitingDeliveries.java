@@ -32,7 +32,7 @@ final class WaitingDeliveries {
 
     long getCatalogVersion() {
       return records.stream()
-          .mapToLong(incoming -> incoming.record().getCatalogVersion())
+          .mapToLong(incoming -> incoming.header().getCatalogVersion())
           .max()
           .orElse(0);
     }

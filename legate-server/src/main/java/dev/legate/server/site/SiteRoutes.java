@@ -72,6 +72,16 @@ final class SiteRoutes {
             .put("project", getProjectName(stream.projectId()))
             .put("reason", stream.reason());
       }
+      ArrayNode stalled = json.putArray("stalledStreams");
+      for (SiteStatus.Peer peer : status.peers()) {
+        peer.stalls()
+            .forEach((projectId, reason) ->
+                stalled
+                    .addObject()
+                    .put("project", getProjectName(projectId))
+                    .put("peer", peer.link().site())
+                    .put("reason", reason));
+      }
     }
     request.respond(json);
   }
@@ -143,7 +153,7 @@ final class SiteRoutes {
           .put("id", result.projectId())
           .put("project", getProjectName(result.projectId()))
           .put("result", result.verdict().name().toLowerCase(Locale.ROOT))
-          .put("reason", Strings.emptyToNull(result.streamFault()));
+          .put("reason", Strings.emptyToNull(result.reason()));
     }
     request.respond(json);
   }

@@ -9,11 +9,11 @@ import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyEarly;
-import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
@@ -22,6 +22,7 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,10 @@ final class Installation {
   static final List<String> SITE_NAMES = List.of("frankfurt", "bangalore", "austin");
 
   private static final int MAX_PLACEMENT_ROUND_COUNT = 12;
+
+  // The limits of a shard's log, scaled down so that ordinary records exceed them.
+  private static final int PART_BYTES = 768;
+  private static final int MAX_DELIVERY_COMMAND_BYTES = 1024;
 
   private final List<SimulatedSite> sites;
   private final Ledger ledger;
@@ -136,16 +141,25 @@ final class Installation {
     return outcome;
   }
 
+  /** Returns whether {@code receiver} applied the record. */
   @CanIgnoreReturnValue
-  Outcome deliverRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
-    return execute(
+  boolean deliverRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
+    for (RecordPart part : RecordParts.split(logged, PART_BYTES)) {
+      submitDelivery(receiver, Command.newBuilder().setStoreRecordPart(part));
+    }
+    return submitDelivery(
         receiver,
         Command.newBuilder()
             .setApplyRecord(
-                ApplyRecord.newBuilder()
+                RecordParts.describeDelivery(logged, PART_BYTES)
                     .setSender(sender.name())
-                    .setEncodedRecord(logged.encoded())
                     .setRecovering(receiver.isRecovering())));
+  }
+
+  @CanIgnoreReturnValue
+  private boolean submitDelivery(SimulatedSite receiver, Command.Builder command) {
+    return command.build().getSerializedSize() <= MAX_DELIVERY_COMMAND_BYTES
+        && !execute(receiver, command).records().isEmpty();
   }
 
   /** Delivers the first record that {@code receiver} lacks; returns whether it was applied. */
@@ -159,7 +173,7 @@ final class Installation {
       return true;
     }
     return listMissingRecords(sender, receiver.getReceived(), 1).stream()
-        .anyMatch(logged -> !deliverRecord(sender, receiver, logged).records().isEmpty());
+        .anyMatch(logged -> deliverRecord(sender, receiver, logged));
   }
 
   static ApplyEarly selectEarlyRecords(

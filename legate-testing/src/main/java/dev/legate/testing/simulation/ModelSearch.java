@@ -300,10 +300,7 @@ public final class ModelSearch {
           Installation.listMissingRecords(
               site, VersionVector.getDefaultInstance(), Integer.MAX_VALUE)) {
         Violation.check(
-            installation
-                .deliverRecord(installation.listPeers(site).getFirst(), site, logged)
-                .records()
-                .isEmpty(),
+            !installation.deliverRecord(installation.listPeers(site).getFirst(), site, logged),
             "P1: %s applied a record twice",
             site.name());
       }

@@ -66,6 +66,7 @@ final class Promises {
 
   /** Checks what must hold once the streams are drained. */
   static void checkConvergence(Installation installation) {
+    checkNoStreamIsStalled(installation);
     ProjectView primary = installation.primary().view();
     HashCode expectedHash = installation.primary().hashSharedTables();
     for (SimulatedSite site : installation.listActiveSites()) {
@@ -111,6 +112,18 @@ final class Promises {
               change.getRef().getVersion(),
               change.getRef().getName());
         }
+      }
+    }
+  }
+
+  private static void checkNoStreamIsStalled(Installation installation) {
+    for (SimulatedSite receiver : installation.listActiveSites()) {
+      for (SimulatedSite sender : installation.listPeers(receiver)) {
+        Violation.check(
+            VersionVectors.covers(receiver.getReceived(), sender.getApplied()),
+            "P1: the stream from %s to %s is stalled",
+            sender.name(),
+            receiver.name());
       }
     }
   }
