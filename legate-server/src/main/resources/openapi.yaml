@@ -222,17 +222,51 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
         default: {$ref: "#/components/responses/Error"}
-  /backup:
+  /backups:
     post:
-      operationId: createBackup
-      summary: Download a backup of this site
+      operationId: planBackup
+      summary: List the shards that a backup must copy, with the nodes that hold them
       tags: [Nodes]
       x-access: site_admin
       responses:
         "200":
           description: OK
           content:
-            application/zip: {}
+            application/json: {}
+        default: {$ref: "#/components/responses/Error"}
+  /backups/shards/{shard}/nodes/{node}/state:
+    parameters:
+      - {name: shard, in: path, required: true, schema: {type: integer}}
+      - {name: node, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getBackupState
+      summary: Download the rows of a shard and the list of its files
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /backups/shards/{shard}/nodes/{node}/files/{sha256}:
+    parameters:
+      - {name: shard, in: path, required: true, schema: {type: integer}}
+      - {name: node, in: path, required: true, schema: {type: string}}
+      - {name: sha256, in: path, required: true, schema: {type: string}}
+      - {name: project, in: query, required: true, schema: {type: integer}}
+      - {name: size, in: query, required: true, schema: {type: integer}}
+      - {name: kind, in: query, schema: {type: string, enum: [pack, lfs], default: pack}}
+    get:
+      operationId: getBackupFile
+      summary: Download a pack or an LFS object
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/octet-stream: {}
         default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/ref-history:
     parameters:

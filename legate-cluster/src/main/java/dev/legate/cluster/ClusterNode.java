@@ -6,9 +6,10 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.cluster.admin.BackupWriter;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
+import dev.legate.cluster.backup.BackupSource;
+import dev.legate.cluster.backup.SiteBackupSource;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.concurrent.PeriodicTask;
@@ -186,8 +187,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return administration;
   }
 
-  public BackupWriter backups() {
-    return new BackupWriter(context, shards);
+  public BackupSource createBackupSource() {
+    return new SiteBackupSource(context, shards);
   }
 
   @Override

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
-import dev.legate.cluster.admin.BackupArchive;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.admin.NodeAdministration;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.backup.BackupDirectory;
+import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,20 +169,24 @@ class MembershipTest {
 
   @Test
   void restoresBackupOnOtherNodes() throws IOException {
-    Path file = directory.resolve("backup.zip");
+    Path file = directory.resolve("backups");
+    Path manifestFile;
     try (TestSite site =
-            TestSite.create(directory.resolve("original"), ClusterConfig.defaults(), 3, "a");
-        OutputStream output = Files.newOutputStream(file)) {
+        TestSite.create(directory.resolve("original"), ClusterConfig.defaults(), 3, "a")) {
       writeProjects(site, "a");
-      site.getNode("a").backups().writeTo(output);
+      manifestFile =
+          new BackupWriter(
+                  site.getNode("a").createBackupSource(), new BackupDirectory(file), 2, _ -> {})
+              .writeBackup()
+              .manifestFile();
     }
     String[] nodes = {"w", "x", "y", "z"};
     try (TestSite site =
             new TestSite(directory.resolve("restored"), ClusterConfig.defaults(), nodes);
-        BackupArchive archive = BackupArchive.open(file)) {
+        Backup backup = Backup.open(file)) {
       for (String node : nodes) {
         try (NodeStore store = site.openStore(node)) {
-          assertThat(BackupRestorer.restore(archive, site.getSettings(node), store, "marker"))
+          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store, "marker"))
               .isNotEmpty();
         }
       }
@@ -191,11 +197,26 @@ class MembershipTest {
       assertThat(site.getNode("z").catalog().local().find("marker")).isPresent();
     }
 
-    byte[] content = Files.readAllBytes(file);
+    byte[] content = Files.readAllBytes(manifestFile);
     content[100] ^= 1;
-    Files.write(file, content);
-    assertThatThrownBy(() -> BackupArchive.open(file))
-        .hasMessageContaining("not an intact Legate backup");
+    Files.write(manifestFile, content);
+    assertThatThrownBy(() -> Backup.open(file)).hasMessageContaining("not an intact Legate backup");
+  }
+
+  @Test
+  void restoresZipBackupOfFormat3() throws IOException {
+    try (TestSite site = new TestSite(directory, ClusterConfig.defaults(), "a");
+        Backup backup = Backup.open(Path.of("src/test/resources/backup-format-3.zip"))) {
+      try (NodeStore store = site.openStore("a")) {
+        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store, "marker");
+      }
+      site.start("a");
+      site.awaitReady("a");
+
+      assertThat(new CatalogView(site.getNode("a").catalog()).streamProjectsById(0))
+          .extracting(project -> project.getName())
+          .containsExactly("hello");
+    }
   }
 
   private static void writeProjects(TestSite site, String node) {

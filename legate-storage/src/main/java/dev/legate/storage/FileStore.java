@@ -12,6 +12,7 @@ import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -49,6 +50,14 @@ public final class FileStore {
         .setKind(StoredFile.Kind.LFS)
         .setSha256(sha256)
         .setSize(size)
+        .build();
+  }
+
+  public static StoredFile toStoredFile(SnapshotFrame.File file) {
+    return StoredFile.newBuilder()
+        .setKindValue(file.getKind())
+        .setSha256(file.getSha256())
+        .setSize(file.getSize())
         .build();
   }
 

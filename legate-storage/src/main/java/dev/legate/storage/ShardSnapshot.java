@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
@@ -18,6 +19,7 @@ import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
@@ -57,9 +59,17 @@ public final class ShardSnapshot implements AutoCloseable {
   /** Leaves out the content that the receiver's {@link ShardStore#listImportProgress} names. */
   public void writeTo(OutputStream output, List<SnapshotFrame.File> receivedFiles)
       throws IOException {
+    Map<SnapshotFrame.File, SnapshotFrame.File> resumedFiles =
+        Maps.uniqueIndex(receivedFiles, file -> file.toBuilder().clearOffset().build());
     try (var _ = shard.suspendFileDeletion()) {
-      SnapshotCodec.write(this, shard, receivedFiles, output);
+      SnapshotCodec.write(
+          this, shard, file -> resumedFiles.getOrDefault(file, file).getOffset(), output);
     }
+  }
+
+  /** Writes the state, and lists the files without their content. */
+  public void writeStateTo(OutputStream output) throws IOException {
+    SnapshotCodec.write(this, shard, SnapshotFrame.File::getSize, output);
   }
 
   @Override

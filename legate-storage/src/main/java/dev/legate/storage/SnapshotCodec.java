@@ -2,7 +2,6 @@ package dev.legate.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
@@ -18,9 +17,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** The stream that carries a shard from one node to another. */
 final class SnapshotCodec {
@@ -29,10 +27,11 @@ final class SnapshotCodec {
 
   private SnapshotCodec() {}
 
+  /** Writes each file from the position that {@code offsets} returns for it. */
   static void write(
       ShardSnapshot snapshot,
       ShardStore shard,
-      List<SnapshotFrame.File> receivedFiles,
+      ToLongFunction<SnapshotFrame.File> offsets,
       OutputStream target)
       throws IOException {
     var output = new BufferedOutputStream(target, BUFFER_BYTES);
@@ -50,7 +49,7 @@ final class SnapshotCodec {
         snapshot.getKeyspaces().objects(),
         SnapshotFrame.newBuilder()::setObjectEntry,
         output);
-    writeFiles(snapshot, shard, receivedFiles, output);
+    writeFiles(snapshot, shard, offsets, output);
     LogPosition position = snapshot.position();
     SnapshotFrame.newBuilder()
         .setEnd(SnapshotFrame.End.newBuilder().setTerm(position.term()).setIndex(position.index()))
@@ -129,11 +128,9 @@ final class SnapshotCodec {
   private static void writeFiles(
       ShardSnapshot snapshot,
       ShardStore shard,
-      List<SnapshotFrame.File> receivedFiles,
+      ToLongFunction<SnapshotFrame.File> offsets,
       OutputStream output)
       throws IOException {
-    Map<SnapshotFrame.File, SnapshotFrame.File> resumedHeaders =
-        Maps.uniqueIndex(receivedFiles, file -> file.toBuilder().clearOffset().build());
     for (long projectId : snapshot.listProjectIds()) {
       FileStore files = shard.objects(projectId).files();
       for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
@@ -144,9 +141,14 @@ final class SnapshotCodec {
                 .setSha256(file.getSha256())
                 .setSize(file.getSize())
                 .build();
-        header = resumedHeaders.getOrDefault(header, header);
-        SnapshotFrame.newBuilder().setFile(header).build().writeDelimitedTo(output);
-        long offset = header.getOffset();
+        long offset = offsets.applyAsLong(header);
+        SnapshotFrame.newBuilder()
+            .setFile(header.toBuilder().setOffset(offset))
+            .build()
+            .writeDelimitedTo(output);
+        if (offset == file.getSize()) {
+          continue;
+        }
         try (InputStream content =
             offset == 0 ? files.openReferenced(file) : files.open(file, offset)) {
           content.transferTo(output);

@@ -1,7 +1,8 @@
 package dev.legate.storage;
 
+import static dev.legate.storage.FileStore.toStoredFile;
+
 import com.google.common.io.ByteStreams;
-import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.EOFException;
 import java.io.IOException;
@@ -59,13 +60,5 @@ final class SnapshotFileReceiver {
 
   private FileStore getFileStore(SnapshotFrame.File file) {
     return shard.objects(file.getProjectId()).files();
-  }
-
-  private static StoredFile toStoredFile(SnapshotFrame.File file) {
-    return StoredFile.newBuilder()
-        .setKindValue(file.getKind())
-        .setSha256(file.getSha256())
-        .setSize(file.getSize())
-        .build();
   }
 }

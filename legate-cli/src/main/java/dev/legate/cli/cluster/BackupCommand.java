@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
-import dev.legate.cli.client.RestClient;
-import dev.legate.cluster.DurableFiles;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.admin.BackupArchive;
 import dev.legate.cluster.admin.BackupRestorer;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.backup.BackupDirectory;
+import dev.legate.cluster.backup.BackupSource;
+import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.core.ProjectView;
 import dev.legate.core.site.Membership;
@@ -17,18 +18,17 @@ import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,56 +39,87 @@ public final class BackupCommand {
 
   @Command(
       name = "create",
-      description = "Download and verify a backup of the whole site, which keeps serving.")
-  void createBackup(@Mixin ClientOptions options, @Parameters(paramLabel = "FILE") Path file)
+      description = {
+        "Add a backup of the whole site, which keeps serving, to a directory.",
+        "Files that the directory has from earlier backups are not downloaded again."
+      })
+  void createBackup(
+      @Mixin ClientOptions options,
+      @Option(
+              names = "--parallel",
+              paramLabel = "COUNT",
+              defaultValue = "8",
+              description = "Concurrent downloads (default: ${DEFAULT-VALUE}).")
+          int connectionCount,
+      @Option(
+              names = "--keep",
+              paramLabel = "COUNT",
+              description = "Afterwards, delete all but the latest COUNT backups.")
+          Optional<Integer> keptCount,
+      @Parameters(paramLabel = "DIRECTORY") Path path)
       throws IOException {
-    if (Files.exists(file)) {
-      throw new CommandException(file + " already exists");
+    if (connectionCount < 1 || keptCount.orElse(1) < 1) {
+      throw new CommandException("--parallel and --keep must be at least 1");
     }
-    RestClient client = options.createClient();
-    HttpRequest request =
-        client
-            .newRequest("/api/legate/v1/backup")
-            .POST(HttpRequest.BodyPublishers.noBody())
-            .build();
-    // A temporary file is readable by its owner only, and the backup holds every secret of the
-    // site.
-    Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), "backup", ".partial");
-    try (InputStream content = client.openStream(request);
-        FileOutputStream output = new FileOutputStream(partial.toFile())) {
-      long size = content.transferTo(output);
-      output.getFD().sync();
-      String site;
-      try (BackupArchive archive = BackupArchive.open(partial)) {
-        site = archive.manifest().getSite();
+    BackupSource source = new RestBackupSource(options.createClient());
+    BackupDirectory directory = new BackupDirectory(path);
+    PrintWriter errors = requireNonNull(spec).commandLine().getErr();
+    try (var _ = directory.lock()) {
+      BackupWriter.Result result =
+          new BackupWriter(
+                  source,
+                  directory,
+                  connectionCount,
+                  failure -> errors.println(failure + "; retrying"))
+              .writeBackup();
+      if (keptCount.isPresent()) {
+        directory.deleteOldBackups(keptCount.get());
       }
-      DurableFiles.move(partial, file);
       options.printResult(
-          Json.object().put("file", file.toString()).put("site", site).put("size", size),
-          "Wrote a backup of site %s to %s (%d bytes)".formatted(site, file, size));
-    } finally {
-      Files.deleteIfExists(partial);
+          Json.object()
+              .put("file", result.manifestFile().toString())
+              .put("site", result.site())
+              .put("size", result.totalBytes())
+              .put("addedSize", result.addedBytes()),
+          "Wrote a backup of site %s to %s (%d bytes, of which %d are new)"
+              .formatted(
+                  result.site(), result.manifestFile(), result.totalBytes(), result.addedBytes()));
     }
+  }
+
+  @Command(name = "verify", description = "Check the hashes of all backups in a directory.")
+  void verifyBackups(@Parameters(paramLabel = "DIRECTORY") Path path) throws IOException {
+    List<String> failedHashes = new BackupDirectory(path).verifyBackups();
+    if (!failedHashes.isEmpty()) {
+      throw new CommandException(
+          "These files are missing or damaged. Run `legate backup create`, which downloads those that the site still has:\n"
+              + String.join("\n", failedHashes));
+    }
+    requireNonNull(spec).commandLine().getOut().println("All backups in " + path + " are intact.");
   }
 
   @Command(
       name = "restore",
       description = {
         "Fill a node's empty data directory from a backup.",
-        "Run it with the same file on every node that the configuration lists, then start them."
+        "Run it with the same backup on every node that the configuration lists, then start them."
       })
-  void restoreBackup(@Mixin ConfigOption configOption, @Parameters(paramLabel = "FILE") Path file)
+  void restoreBackup(
+      @Mixin ConfigOption configOption,
+      @Parameters(
+              paramLabel = "BACKUP",
+              description =
+                  "A backup directory, for its latest backup, or one of its .manifest files.")
+          Path file)
       throws IOException {
     NodeConfig config = configOption.load();
-    // The data directory may be the root of a file system.
-    if (Disk.listDirectory(config.dataDirectory()).stream()
-        .anyMatch(path -> !path.endsWith("lost+found"))) {
+    if (!Disk.listUserFiles(config.dataDirectory()).isEmpty()) {
       throw new CommandException(
           "The data directory %s is not empty; move its content away first"
               .formatted(config.dataDirectory()));
     }
-    try (BackupArchive archive = BackupArchive.open(file)) {
-      BackupManifest manifest = archive.manifest();
+    try (Backup backup = Backup.open(file)) {
+      BackupManifest manifest = backup.manifest();
       if (!manifest.getSite().equals(config.site())) {
         throw new CommandException(
             "The backup is of site %s, but %s belongs to site %s"
@@ -96,7 +127,7 @@ public final class BackupCommand {
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
-            BackupRestorer.restore(archive, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+            BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
         requireNonNull(spec)
             .commandLine()
             .getOut()
@@ -111,6 +142,12 @@ public final class BackupCommand {
         // Checked last, because the restored data can still be read and exported.
         Membership.requireUsableIncarnation(
             config.site(), LocalSite.readIncarnation(catalog, config.site()) + 1);
+      } catch (IOException e) {
+        // Leaves the directory as it was, so that the command can be repeated.
+        for (Path path : Disk.listUserFiles(config.dataDirectory())) {
+          Disk.deleteRecursively(path);
+        }
+        throw e;
       }
       if (config.federation().sites().size() <= 1) {
         requireNonNull(spec)

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
@@ -16,11 +18,13 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
- * Fills an empty node from a backup. The result depends only on the archive and the list of nodes,
+ * Fills an empty node from a backup. The result depends only on the backup and the list of nodes,
  * so the nodes of a site restore independently and agree.
  */
 public final class BackupRestorer {
@@ -33,17 +37,15 @@ public final class BackupRestorer {
    * @return the IDs of the restored shards
    */
   public static List<Integer> restore(
-      BackupArchive archive, NodeSettings settings, NodeStore store, String markerKey)
-      throws IOException {
+      Backup backup, NodeSettings settings, NodeStore store, String markerKey) throws IOException {
     checkArgument(
-        archive.manifest().getSite().equals(settings.site()),
+        backup.manifest().getSite().equals(settings.site()),
         "The backup is not of site %s",
         settings.site());
     OfflineNode node = new OfflineNode(settings, store);
-    archive.importShard(
-        SiteCluster.METADATA_SHARD_ID, store.openShard(SiteCluster.METADATA_SHARD_ID));
+    importShard(backup, store, SiteCluster.METADATA_SHARD_ID);
     Topology previous = node.readTopology();
-    Topology topology = planTopology(archive, previous, settings);
+    Topology topology = planTopology(backup, previous, settings);
     List<ShardPlacement> held =
         topology.getShardsList().stream()
             .filter(shard ->
@@ -52,19 +54,29 @@ public final class BackupRestorer {
     CommandBatch batch =
         CommandBatch.newBuilder()
             .setProposer("restore")
-            .setSession(archive.manifest().getBackupId())
+            .setSession(backup.manifest().getBackupId())
             .addCommands(SiteTopology.createUpdate(previous, topology))
             .addCommands(createMarker(markerKey))
             .build();
     node.beginLineage(SiteCluster.METADATA_SHARD_ID, batch.toByteString());
+    List<Integer> shardIds = held.stream().map(ShardPlacement::getId).toList();
+    Parallel.forEach(
+        shardIds.stream().filter(id -> id != SiteCluster.METADATA_SHARD_ID).toList(),
+        new Semaphore(Runtime.getRuntime().availableProcessors()),
+        shardId -> {
+          importShard(backup, store, shardId);
+          node.beginLineage(shardId, ByteString.EMPTY);
+        });
     for (ShardPlacement shard : held) {
-      if (shard.getId() != SiteCluster.METADATA_SHARD_ID) {
-        archive.importShard(shard.getId(), store.openShard(shard.getId()));
-        node.beginLineage(shard.getId(), ByteString.EMPTY);
-      }
-      node.foundGroup(shard.getId(), shard.getMembersList(), archive.manifest().getBackupId());
+      node.foundGroup(shard.getId(), shard.getMembersList(), backup.manifest().getBackupId());
     }
-    return held.stream().map(ShardPlacement::getId).toList();
+    return shardIds;
+  }
+
+  private static void importShard(Backup backup, NodeStore store, int shardId) throws IOException {
+    try (InputStream snapshot = backup.openSnapshot(shardId)) {
+      store.openShard(shardId).importSnapshot(snapshot);
+    }
   }
 
   private static Command createMarker(String key) {
@@ -73,8 +85,7 @@ public final class BackupRestorer {
     return Command.newBuilder().setLocalWrite(LocalWrite.newBuilder().addMutations(marker)).build();
   }
 
-  private static Topology planTopology(
-      BackupArchive archive, Topology previous, NodeSettings settings) {
+  private static Topology planTopology(Backup backup, Topology previous, NodeSettings settings) {
     List<NodeAddress> nodes =
         Stream.concat(settings.seeds().stream(), Stream.of(settings.self())).distinct().toList();
     Topology.Builder topology =
@@ -82,7 +93,7 @@ public final class BackupRestorer {
             .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
     topology
         .getShardsBuilderList()
-        .forEach(shard -> shard.setCreating(!archive.hasShard(shard.getId())));
+        .forEach(shard -> shard.setCreating(!backup.hasShard(shard.getId())));
     return topology.build();
   }
 }

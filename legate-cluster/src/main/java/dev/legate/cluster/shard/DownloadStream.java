@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
@@ -27,12 +28,13 @@ final class DownloadStream extends BlockInputStream {
   private ByteBuffer chunk = ByteBuffer.allocate(0);
 
   DownloadStream(NodeContext context, String source, DownloadRequest request) {
-    this.request = request;
     // A push waits for its file, so files do not share a connection with snapshots.
-    stream =
-        context
-            .getChannel(source, request.hasFile() ? "files" : "snapshots")
-            .openStream(TransferService.DOWNLOAD);
+    this(context.getChannel(source, request.hasFile() ? "files" : "snapshots"), request);
+  }
+
+  DownloadStream(RpcChannel channel, DownloadRequest request) {
+    this.request = request;
+    stream = channel.openStream(TransferService.DOWNLOAD);
     silenceTimeout =
         request.hasFile() ? TransferService.SILENCE_TIMEOUT : TransferService.DISK_WORK_TIMEOUT;
   }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.GroupClient;
@@ -14,6 +15,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.StoredFile;
 import io.micrometer.core.instrument.Timer;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard as seen from this node, which may or may not hold a replica of it. */
 public final class Shard {
+  private static final String BACKUP_CHANNEL = "backups";
+
   private final int id;
   private final NodeContext context;
   private final GroupClient client;
@@ -121,10 +125,22 @@ public final class Shard {
     return new ShardLocation(id, List.copyOf(nodes), leader);
   }
 
-  /** Streams the leader's snapshot, with every write that was acknowledged before the call. */
-  public InputStream openSnapshotStream() {
-    return DownloadStream.ofSnapshot(
-        context, id, confirmLeader(Deadline.after(context.config().requestTimeout())), List.of());
+  /** Streams a snapshot without file content, with every write acknowledged before the call. */
+  public InputStream downloadState(String node) {
+    MemberStatus leader = confirmLeader(Deadline.after(context.config().requestTimeout()));
+    return new DownloadStream(
+        context.getChannel(node, BACKUP_CHANNEL),
+        DownloadRequest.newBuilder()
+            .setShardId(id)
+            .setState(true)
+            .setMinimumIndex(leader.getCommitIndex())
+            .build());
+  }
+
+  public InputStream downloadFile(String node, long projectId, StoredFile file) {
+    return new DownloadStream(
+        context.getChannel(node, BACKUP_CHANNEL),
+        ShardDownloads.createFileRequest(id, projectId, file));
   }
 
   long getQueuedBytes() {

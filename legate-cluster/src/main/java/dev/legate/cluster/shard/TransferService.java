@@ -99,6 +99,11 @@ public final class TransferService {
       case FILE ->
           writeFile(replica.store().objects(request.getProjectId()), request.getFile(), output);
       case SNAPSHOT -> writeSnapshot(replica, receiveFileList(request, stream), output);
+      case STATE -> {
+        try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
+          snapshot.writeStateTo(output);
+        }
+      }
       case ALL_OBJECTS -> replica.store().objects(request.getProjectId()).writeAllObjects(output);
       case CONTENT_NOT_SET ->
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");

@@ -5,7 +5,6 @@ import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 import com.google.common.base.Strings;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.NodeAddress;
-import dev.legate.cluster.admin.BackupWriter;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.admin.NodeDescription;
 import dev.legate.core.RefusedException;
@@ -13,7 +12,6 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
-import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +65,11 @@ public final class ClusterRoutes {
   }
 
   private final NodeAdministration nodes;
-  private final BackupWriter backups;
+  private final BackupRoutes backupRoutes;
 
   public ClusterRoutes(ClusterNode cluster) {
     nodes = cluster.administration();
-    backups = cluster.backups();
+    backupRoutes = new BackupRoutes(cluster.createBackupSource());
   }
 
   public void register(Routes routes) {
@@ -79,7 +77,7 @@ public final class ClusterRoutes {
     routes.post(NODES, SITE_ADMIN, this::addNode);
     routes.delete(NODES + "/{node}", SITE_ADMIN, this::removeNode);
     routes.post(NODES + "/{node}/replacement", SITE_ADMIN, this::replaceNode);
-    routes.post("/api/legate/v1/backup", SITE_ADMIN, this::createBackup);
+    backupRoutes.register(routes);
   }
 
   private void addNode(RequestContext request) {
@@ -107,11 +105,5 @@ public final class ClusterRoutes {
 
   private void respondWithNodes(RequestContext request, int status) {
     request.respond(status, nodes.describeNodes().stream().map(NodeResponse::of).toList());
-  }
-
-  private void createBackup(RequestContext request) throws IOException {
-    logger.info("{} started a backup", request.principal().login());
-    request.http().contentType("application/zip");
-    backups.writeTo(request.openBinaryResponse());
   }
 }

@@ -124,6 +124,11 @@ public final class Disk {
     return Files.isDirectory(directory) ? MoreFiles.listFiles(directory) : List.of();
   }
 
+  /** Like {@link #listDirectory}, without the entry that the root of a new file system has. */
+  public static List<Path> listUserFiles(Path directory) throws IOException {
+    return listDirectory(directory).stream().filter(path -> !path.endsWith("lost+found")).toList();
+  }
+
   private static void requireFreeBytes(long freeBytes, long requiredBytes) {
     if (freeBytes < requiredBytes) {
       throw new RefusedException(

@@ -1,10 +1,8 @@
-package dev.legate.cluster.admin;
+package dev.legate.cluster.backup;
 
 import com.google.common.io.ByteStreams;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.core.FormatVersion;
-import dev.legate.storage.ShardStore;
-import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,15 +14,14 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 
-/** A ZIP file with one snapshot for each shard of a site, and a manifest. */
-public final class BackupArchive implements Closeable {
-
-  static final String MANIFEST_ENTRY = "manifest";
+/** A backup of format version 3: a ZIP file with a manifest and one snapshot for each shard. */
+final class ZipBackup implements Backup {
+  private static final String MANIFEST_ENTRY = "manifest";
 
   private final ZipFile zip;
   private final BackupManifest manifest;
 
-  private BackupArchive(ZipFile zip) throws IOException {
+  private ZipBackup(ZipFile zip) throws IOException {
     this.zip = zip;
     ZipEntry manifestEntry = zip.getEntry(MANIFEST_ENTRY);
     if (manifestEntry == null) {
@@ -38,11 +35,11 @@ public final class BackupArchive implements Closeable {
   }
 
   /** Opens the archive and verifies the checksums of all its content. */
-  public static BackupArchive open(Path file) throws IOException {
+  static ZipBackup open(Path file) throws IOException {
     try {
       ZipFile zip = new ZipFile(file.toFile());
       try {
-        return new BackupArchive(zip);
+        return new ZipBackup(zip);
       } catch (IOException e) {
         zip.close();
         throw e;
@@ -52,10 +49,11 @@ public final class BackupArchive implements Closeable {
     }
   }
 
-  static String getEntryName(int shardId) {
+  private static String getEntryName(int shardId) {
     return "shard-" + shardId;
   }
 
+  @Override
   public BackupManifest manifest() {
     return manifest;
   }
@@ -65,14 +63,14 @@ public final class BackupArchive implements Closeable {
     zip.close();
   }
 
-  boolean hasShard(int shardId) {
+  @Override
+  public boolean hasShard(int shardId) {
     return zip.getEntry(getEntryName(shardId)) != null;
   }
 
-  void importShard(int shardId, ShardStore store) throws IOException {
-    try (InputStream snapshot = zip.getInputStream(zip.getEntry(getEntryName(shardId)))) {
-      store.importSnapshot(snapshot);
-    }
+  @Override
+  public InputStream openSnapshot(int shardId) throws IOException {
+    return zip.getInputStream(zip.getEntry(getEntryName(shardId)));
   }
 
   private void verifyChecksum(ZipEntry entry) throws IOException {

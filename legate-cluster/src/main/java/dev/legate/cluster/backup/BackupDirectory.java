@@ -1,0 +1,213 @@
+package dev.legate.cluster.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.cluster.proto.BackupManifest.Blob;
+import dev.legate.core.FormatVersion;
+import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * The backups of one site: a manifest for each, and the content that they share. A manifest is
+ * written last and names everything that its backup needs, so no backup depends on another.
+ */
+public final class BackupDirectory {
+  private static final String BLOB_DIRECTORY = "blobs";
+  private static final String LOCK_FILE = "legate-backup.lock";
+
+  /** The sequence number orders the backups, because a clock can be set back. */
+  private static final Pattern MANIFEST_NAME = Pattern.compile("\\d{8}-\\w+\\.manifest");
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  private record StoredBackup(BackupManifest manifest, BlobStore blobs) implements Backup {
+    @Override
+    public boolean hasShard(int shardId) {
+      return manifest.containsShards(shardId);
+    }
+
+    @Override
+    public InputStream openSnapshot(int shardId) throws IOException {
+      return StateChunks.join(blobs, manifest.getShardsOrThrow(shardId).getChunksList())
+          .openStream();
+    }
+  }
+
+  private final Path root;
+  private final BlobStore blobs;
+
+  public BackupDirectory(Path root) {
+    this.root = root;
+    blobs = new BlobStore(root.resolve(BLOB_DIRECTORY));
+  }
+
+  /** Creates the directory if necessary, and keeps other processes from changing it. */
+  public Closeable lock() throws IOException {
+    Path lockFile = root.resolve(LOCK_FILE);
+    if (!Files.exists(lockFile)) {
+      if (Files.isRegularFile(root) || !Disk.listUserFiles(root).isEmpty()) {
+        throw new IOException(root + " is neither a backup directory nor an empty directory");
+      }
+      DurableFiles.createDirectories(root);
+      // A backup holds every secret of the site.
+      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    }
+    FileChannel channel = FileChannel.open(lockFile, CREATE, WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("Another backup command is using " + root);
+    }
+    return channel;
+  }
+
+  /** Deletes all but the latest {@code keptCount} backups, and content that none of those needs. */
+  public void deleteOldBackups(int keptCount) throws IOException {
+    List<Path> files = listManifestFiles();
+    int firstKeptIndex = Math.max(0, files.size() - keptCount);
+    Set<String> neededHashes = new HashSet<>();
+    for (Blob chunk : listChunks(files.subList(firstKeptIndex, files.size()))) {
+      neededHashes.add(chunk.getSha256());
+      StateChunks.listFiles(blobs, chunk).forEach(file -> neededHashes.add(file.getSha256()));
+    }
+    for (Path file : files.subList(0, firstKeptIndex)) {
+      Files.delete(file);
+    }
+    DurableFiles.syncDirectory(root);
+    blobs.retainAll(neededHashes);
+  }
+
+  /**
+   * Reads the content of all backups, and returns the hashes of what is missing or damaged. The
+   * next backup downloads that again if the site still has it.
+   */
+  public List<String> verifyBackups() throws IOException {
+    var _ = getLatestManifestFile();
+    List<String> failedHashes = new ArrayList<>();
+    Set<Blob> files = new LinkedHashSet<>();
+    for (Blob chunk : listChunks(listManifestFiles())) {
+      if (verifyBlob(chunk)) {
+        files.addAll(StateChunks.listFiles(blobs, chunk));
+      } else {
+        failedHashes.add(chunk.getSha256());
+      }
+    }
+    for (Blob file : files) {
+      if (!verifyBlob(file)) {
+        failedHashes.add(file.getSha256());
+      }
+    }
+    return failedHashes;
+  }
+
+  static boolean isManifestFile(Path path) {
+    return MANIFEST_NAME.matcher(String.valueOf(path.getFileName())).matches();
+  }
+
+  static Backup openBackup(Path manifestFile) throws IOException {
+    return new StoredBackup(
+        readManifest(manifestFile), new BlobStore(manifestFile.resolveSibling(BLOB_DIRECTORY)));
+  }
+
+  BlobStore blobs() {
+    return blobs;
+  }
+
+  Path getLatestManifestFile() throws IOException {
+    List<Path> files = listManifestFiles();
+    if (files.isEmpty()) {
+      throw new IOException(root + " has no complete backup");
+    }
+    return files.getLast();
+  }
+
+  Optional<BackupManifest> findLatestManifest() throws IOException {
+    List<Path> files = listManifestFiles();
+    return files.isEmpty() ? Optional.empty() : Optional.of(readManifest(files.getLast()));
+  }
+
+  Path addManifest(BackupManifest manifest) throws IOException {
+    List<Path> files = listManifestFiles();
+    int sequence =
+        files.isEmpty()
+            ? 1
+            : Integer.parseInt(files.getLast().getFileName().toString(), 0, 8, 10) + 1;
+    String time = TIME_FORMAT.format(Instant.ofEpochMilli(manifest.getStartedAtMillis()));
+    Path file = root.resolve(String.format(Locale.ROOT, "%08d-%s.manifest", sequence, time));
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    // Compressed for the checksum.
+    try (OutputStream output = new GZIPOutputStream(content)) {
+      manifest.writeTo(output);
+    }
+    DurableFiles.write(file, content.toByteArray());
+    return file;
+  }
+
+  private static BackupManifest readManifest(Path file) throws IOException {
+    BackupManifest manifest;
+    try (InputStream stored = Files.newInputStream(file);
+        InputStream input = new GZIPInputStream(stored)) {
+      manifest = BackupManifest.parseFrom(input);
+    } catch (IOException e) {
+      throw new IOException(file + " is not an intact Legate backup: " + e, e);
+    }
+    FormatVersion.requireReadable(file.toString(), manifest.getFormatVersion());
+    return manifest;
+  }
+
+  private static Set<Blob> listChunks(List<Path> manifestFiles) throws IOException {
+    Set<Blob> chunks = new LinkedHashSet<>();
+    for (Path file : manifestFiles) {
+      readManifest(file)
+          .getShardsMap()
+          .values()
+          .forEach(shard -> chunks.addAll(shard.getChunksList()));
+    }
+    return chunks;
+  }
+
+  private List<Path> listManifestFiles() throws IOException {
+    return Disk.listDirectory(root).stream()
+        .filter(BackupDirectory::isManifestFile)
+        .sorted()
+        .toList();
+  }
+
+  private boolean verifyBlob(Blob blob) throws IOException {
+    try {
+      blobs.get(blob).copyTo(OutputStream.nullOutputStream());
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (CorruptDataException e) {
+      blobs.quarantine(blob);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.legate.cluster.backup;
+
+import dev.legate.storage.proto.SnapshotFrame;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/** A running site, as a backup reads it. The site keeps no state between the calls. */
+public interface BackupSource {
+  /** What a backup must copy. */
+  record Plan(String site, int formatVersion, List<ShardNodes> shards) {}
+
+  /** A shard, and the nodes that have a copy of it. */
+  record ShardNodes(int id, List<String> nodes) {}
+
+  Plan planBackup() throws IOException;
+
+  /**
+   * Opens a snapshot with every write acknowledged before the call. It lists the shard's files at
+   * {@code node}, without their content.
+   */
+  InputStream openState(int shardId, String node) throws IOException;
+
+  /** Fails if a repack has deleted {@code file} since the snapshot that listed it. */
+  InputStream openFile(int shardId, String node, SnapshotFrame.File file) throws IOException;
+}

@@ -1,0 +1,152 @@
+package dev.legate.cluster.backup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.backup.BackupSource.Plan;
+import dev.legate.cluster.backup.BackupSource.ShardNodes;
+import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.cluster.proto.BackupManifest.Blob;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.core.FormatVersion;
+import dev.legate.storage.proto.SnapshotFrame;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Adds one backup to a directory, downloading only the files that the directory lacks. */
+public final class BackupWriter {
+  /** Another node has other packs, so changing the source costs a full copy of the shard. */
+  private static final int ATTEMPTS_PER_NODE = 3;
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A finished backup of {@code totalBytes}, of which {@code addedBytes} were new. */
+  public record Result(Path manifestFile, String site, long totalBytes, long addedBytes) {}
+
+  private final BackupSource source;
+  private final BackupDirectory directory;
+  private final BlobStore blobs;
+  private final Semaphore connections;
+  private final Consumer<String> retryListener;
+  private final Map<Integer, BackupManifest.Shard> copiedShards = new ConcurrentHashMap<>();
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final AtomicLong addedBytes = new AtomicLong();
+
+  public BackupWriter(
+      BackupSource source,
+      BackupDirectory directory,
+      int connectionCount,
+      Consumer<String> retryListener) {
+    this.source = source;
+    this.directory = directory;
+    this.retryListener = retryListener;
+    blobs = directory.blobs();
+    connections = new Semaphore(connectionCount);
+  }
+
+  /** Saves every write acknowledged before the call. The caller holds the directory's lock. */
+  public Result writeBackup() throws IOException {
+    long startedAtMillis = System.currentTimeMillis();
+    Plan plan = source.planBackup();
+    FormatVersion.requireReadable("Site " + plan.site(), plan.formatVersion());
+    BackupManifest previous =
+        directory
+            .findLatestManifest()
+            .orElse(BackupManifest.newBuilder().setSite(plan.site()).build());
+    if (!previous.getSite().equals(plan.site())) {
+      throw new IOException(
+          "The directory has backups of site %s; use another one for site %s"
+              .formatted(previous.getSite(), plan.site()));
+    }
+    List<ShardNodes> shards = new ArrayList<>(plan.shards());
+    ShardNodes catalog = shards.remove(SiteCluster.METADATA_SHARD_ID);
+    Parallel.forEach(shards, new Semaphore(shards.size()), shard -> copyShard(shard, previous));
+    // The catalog goes last, so that it has every user and project that the other shards name.
+    copyShard(catalog, previous);
+    Path file =
+        directory.addManifest(
+            BackupManifest.newBuilder()
+                .setFormatVersion(plan.formatVersion())
+                .setSite(plan.site())
+                .setStartedAtMillis(startedAtMillis)
+                .setBackupId(GroupDirectory.generateLineage())
+                .putAllShards(copiedShards)
+                .build());
+    return new Result(file, plan.site(), totalBytes.get(), addedBytes.get());
+  }
+
+  /** An attempt keeps what it has downloaded, so the one after a concurrent repack is short. */
+  private void copyShard(ShardNodes shard, BackupManifest previous) throws IOException {
+    List<String> nodes = shard.nodes();
+    int previousIndex =
+        nodes.indexOf(
+            previous
+                .getShardsOrDefault(shard.id(), BackupManifest.Shard.getDefaultInstance())
+                .getNode());
+    int firstIndex = previousIndex >= 0 ? previousIndex : shard.id();
+    for (int attempt = 0; ; attempt++) {
+      String node = nodes.get((firstIndex + attempt / ATTEMPTS_PER_NODE) % nodes.size());
+      try {
+        copyShardFrom(shard.id(), node);
+        return;
+      } catch (IOException e) {
+        String message =
+            "Cannot copy shard %d from %s: %s".formatted(shard.id(), node, e.getMessage());
+        if (attempt + 1 == nodes.size() * ATTEMPTS_PER_NODE) {
+          throw new IOException(message, e);
+        }
+        retryListener.accept(message);
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void copyShardFrom(int shardId, String node) throws IOException {
+    Map<Blob, SnapshotFrame.File> files = new LinkedHashMap<>();
+    List<Blob> chunks;
+    connections.acquireUninterruptibly();
+    try (InputStream state = new BufferedInputStream(source.openState(shardId, node))) {
+      chunks =
+          StateChunks.split(
+              state, this::storeChunk, file -> files.put(BlobStore.toBlob(file), file));
+    } finally {
+      connections.release();
+    }
+    Parallel.forEach(files.values(), connections, file -> copyFile(shardId, node, file));
+    copiedShards.put(
+        shardId, BackupManifest.Shard.newBuilder().setNode(node).addAllChunks(chunks).build());
+    chunks.forEach(chunk -> totalBytes.addAndGet(chunk.getSize()));
+    files.keySet().forEach(file -> totalBytes.addAndGet(file.getSize()));
+  }
+
+  private void storeChunk(Blob chunk, byte[] content) throws IOException {
+    if (!blobs.contains(chunk)) {
+      addBlob(chunk, new ByteArrayInputStream(content));
+    }
+  }
+
+  private void copyFile(int shardId, String node, SnapshotFrame.File file) throws IOException {
+    if (!blobs.contains(BlobStore.toBlob(file))) {
+      addBlob(BlobStore.toBlob(file), source.openFile(shardId, node, file));
+    }
+  }
+
+  private void addBlob(Blob blob, InputStream content) throws IOException {
+    try (content) {
+      blobs.put(blob, content);
+    }
+    addedBytes.addAndGet(blob.getSize());
+  }
+}

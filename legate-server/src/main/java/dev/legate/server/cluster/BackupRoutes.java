@@ -1,0 +1,87 @@
+package dev.legate.server.cluster;
+
+import static dev.legate.server.http.AccessRule.SITE_ADMIN;
+
+import com.google.common.primitives.Ints;
+import dev.legate.cluster.backup.BackupSource;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Parameters;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.FileStore;
+import dev.legate.storage.proto.SnapshotFrame;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The requests of {@code legate backup create}. */
+final class BackupRoutes {
+  private static final Logger logger = LoggerFactory.getLogger(BackupRoutes.class);
+  private static final String BACKUPS = "/api/legate/v1/backups";
+  private static final String SHARD_COPY = BACKUPS + "/shards/{shard}/nodes/{node}";
+  private static final Map<String, StoredFile.Kind> FILE_KINDS =
+      Map.of("pack", StoredFile.Kind.PACK, "lfs", StoredFile.Kind.LFS);
+
+  private final BackupSource source;
+
+  BackupRoutes(BackupSource source) {
+    this.source = source;
+  }
+
+  void register(Routes routes) {
+    routes.post(BACKUPS, SITE_ADMIN, this::planBackup);
+    routes.get(SHARD_COPY + "/state", SITE_ADMIN, this::sendState);
+    routes.get(SHARD_COPY + "/files/{sha256}", SITE_ADMIN, this::sendFile);
+  }
+
+  private void planBackup(RequestContext request) throws IOException {
+    request.respond(source.planBackup());
+  }
+
+  private void sendState(RequestContext request) throws IOException {
+    int shardId = readShardId(request);
+    logger.info("{} is backing up shard {}", request.principal().login(), shardId);
+    sendContent(request, source.openState(shardId, request.pathParam("node")));
+  }
+
+  private void sendFile(RequestContext request) throws IOException {
+    if (!FileStore.isValidSha256(request.pathParam("sha256"))) {
+      throw HttpError.invalid("sha256 must be 64 lowercase hexadecimal digits");
+    }
+    SnapshotFrame.File file =
+        SnapshotFrame.File.newBuilder()
+            .setSha256(request.pathParam("sha256"))
+            .setKind(
+                Parameters.readChoice(request, "kind", FILE_KINDS)
+                    .orElse(StoredFile.Kind.PACK)
+                    .getNumber())
+            .setProjectId(readRequiredLong(request, "project"))
+            .setSize(readRequiredLong(request, "size"))
+            .build();
+    sendContent(request, source.openFile(readShardId(request), request.pathParam("node"), file));
+  }
+
+  private static void sendContent(RequestContext request, InputStream content) throws IOException {
+    try (content) {
+      request.http().contentType("application/octet-stream");
+      content.transferTo(request.openBinaryResponse());
+    }
+  }
+
+  private static int readShardId(RequestContext request) {
+    Integer shardId = Ints.tryParse(request.pathParam("shard"));
+    if (shardId == null) {
+      throw HttpError.invalid("shard must be an integer");
+    }
+    return shardId;
+  }
+
+  private static long readRequiredLong(RequestContext request, String name) {
+    return Parameters.readLong(request, name)
+        .filter(value -> value >= 0)
+        .orElseThrow(() -> HttpError.invalid(name + " is required, and must not be negative"));
+  }
+}
