@@ -3,12 +3,12 @@
 @import dev.legate.server.browse.TreeEntry
 @import dev.legate.server.web.code.Location
 @import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Slice
 @import dev.legate.server.web.page.Urls
 @import gg.jte.Content
-@import java.util.List
 @param Page page
 @param Location location
-@param List<TreeEntry> entries
+@param Slice<TreeEntry> entries
 @param Content readme = null
 !{CommitInfo commit = location.commit();}
 @template.layout.project(page = page, title = location.path().isEmpty() ? "Code" : location.path(), tab = "code", content = @`
@@ -37,7 +37,7 @@
       <span class="muted small">@template.ui.time(commit.committer().time())</span>
     </div>
     <ul class="item-list compact">
-      @for(TreeEntry entry : entries)
+      @for(TreeEntry entry : entries.items())
         <li>
           <span class="toned ${entry.isBlob() ? "neutral" : "accent"}">@template.ui.icon(entry.isBlob() ? "file" : "directory")</span>
           @if(entry.kind() == TreeEntry.Kind.SUBMODULE)
@@ -50,6 +50,7 @@
       @endfor
     </ul>
   </div>
+  @template.ui.pager(entries)
   @if(readme != null)
     <article class="card markdown document" aria-label="README">${readme}</article>
   @endif

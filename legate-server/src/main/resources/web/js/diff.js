@@ -33,9 +33,8 @@ async function loadFile(body) {
       ...findElements(".file-body:not([data-lazy])"),
     ].find(isInViewport);
     const top = anchor?.getBoundingClientRect().top ?? 0;
-    findElement(":scope > .annotation", getFile(body))?.prepend(
-      ...findElements(".file > .annotation > *", fragment),
-    );
+    const region = findElement(":scope > .annotation:not(:has(.thread))", getFile(body));
+    region?.prepend(...findElements(".file > .annotation > *", fragment));
     body.replaceWith(requireType(fragment.querySelector(".file-body"), HTMLElement));
     scrollBy(0, (anchor?.getBoundingClientRect().top ?? 0) - top);
   });

@@ -20,6 +20,7 @@ import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Evaluates commands on the comments of one review. Only a vote needs the review's lease. */
@@ -47,20 +48,33 @@ final class CommentHandler {
           Code.INVALID, "an author cannot approve or request changes on their own review");
     }
     int revision = view.getRevision(review, command.getRevision()).getNumber();
+    if (command.getUnconfirmed()) {
+      context.requireOwner(Reviews.getScope(review));
+    }
     List<Long> createdIds = new ArrayList<>();
     long summaryId = 0;
     if (votes || command.getSummary()) {
+      long draftKey =
+          PublishedDrafts.computeSummaryKey(
+              command.getDraftId(), command.getVerdict(), revision, command.getBody());
       summaryId =
-          emitComment(
-              createComment(command.getBody(), revision)
-                  .setKind(Comment.Kind.SUMMARY)
-                  .setVerdict(command.getVerdict()));
+          findPublished(draftKey)
+              .orElseGet(() ->
+                  emitComment(
+                      createComment(command.getBody(), revision)
+                          .setKind(Comment.Kind.SUMMARY)
+                          .setDraftKey(draftKey)
+                          .setVerdict(command.getVerdict())));
       createdIds.add(summaryId);
     } else if (!command.getBody().isBlank()) {
       createdIds.add(emitComment(createComment(command.getBody(), revision)));
     }
     for (NewComment comment : command.getCommentsList()) {
-      createdIds.add(addInlineComment(comment, revision, summaryId));
+      Optional<Long> publishedId = findPublished(PublishedDrafts.computeKey(comment));
+      createdIds.add(
+          publishedId.isPresent()
+              ? publishedId.get()
+              : addInlineComment(comment, revision, summaryId));
     }
 
     if (votes) {
@@ -148,6 +162,7 @@ final class CommentHandler {
     Comment.Builder comment =
         createComment(input.getBody(), revision)
             .setKind(Comment.Kind.INLINE)
+            .setDraftKey(PublishedDrafts.computeKey(input))
             .setSummaryId(summaryId);
     if (input.getReplyToId() != 0) {
       Comment parent = view.getThreadMember(review.getNumber(), input.getReplyToId());
@@ -206,6 +221,11 @@ final class CommentHandler {
       throw RefusedException.forOtherOwner("comment " + commentId, owner);
     }
     return comment;
+  }
+
+  private Optional<Long> findPublished(long draftKey) {
+    return new PublishedDrafts(context.view().tables(), review.getNumber(), actor.getId())
+        .findCommentId(draftKey);
   }
 
   private boolean isAuthor() {

@@ -160,6 +160,7 @@ final class ReviewChanges {
 
     tables.put(ReviewTables.COMMENTS, key, ReviewView.toHeader(comment));
     tables.put(ReviewTables.COMMENT_BODIES, key, comment.getBody());
+    PublishedDrafts.addComment(tables, comment);
     putIndexKey(ReviewIndex.byComment(comment.getId()));
     // Another site may have applied an older record before its upgrade, and the counts must agree.
     if (previous.isEmpty()

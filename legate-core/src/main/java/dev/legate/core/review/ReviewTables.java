@@ -29,6 +29,9 @@ final class ReviewTables {
   /** (number, comment ID). Kept apart, so that the cost of a list does not depend on the bodies. */
   static final Table<String> COMMENT_BODIES = Table.ofStrings(0x2f);
 
+  /** (number, author ID, draft key); the value is the ID of the comment. */
+  static final Table<Long> PUBLISHED_DRAFTS = Table.ofLongs(0x2e);
+
   /** (number, thread ID). */
   static final Table<ThreadSummary> THREADS = Table.ofMessages(0x2b, ThreadSummary.parser());
 

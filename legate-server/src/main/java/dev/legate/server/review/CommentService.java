@@ -1,7 +1,7 @@
 package dev.legate.server.review;
 
-import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
@@ -37,31 +37,39 @@ public final class CommentService {
   }
 
   /**
-   * Publishes all of {@code batch} or none of it. A vote that cannot reach the review's owner is
-   * refused and kept, with its comments, as the user's draft.
+   * Publishes all of {@code batch} or none of it. A vote that cannot reach the review's owner, or
+   * gets no answer, is kept, with its comments, as the user's draft.
    *
    * @return the new comments, the summary or general comment first
    */
   @CanIgnoreReturnValue
   public List<Comment> publishComments(
       ProjectAccess access, int number, PublishComments batch, String requestId) {
+    boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
+    PublishComments identified = votes ? DraftService.assignIds(batch) : batch;
     PublishComments prepared =
-        store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch));
-    boolean votes = prepared.getVerdict() != Verdict.NO_VERDICT;
+        store.read(
+            access.projectId(), snapshot -> prepareBatch(snapshot, access, number, identified));
     CommandResult result;
     try {
       result =
           store.execute(
               access, ReviewCommand.newBuilder().setNumber(number).setPublish(prepared), requestId);
     } catch (RefusedException e) {
-      if (!votes || e.getCode() != Code.SITE_DISCONNECTED) {
+      if (e.getCode() != Code.SITE_DISCONNECTED) {
         throw e;
       }
       drafts.saveBatch(access, number, prepared, /* requestId= */ "");
       throw new RefusedException(
           e.getRefusal().toBuilder()
-              .setMessage(e.getMessage() + "; the vote was saved as your draft")
+              .setMessage(
+                  e.getMessage()
+                      + (votes
+                          ? "; the vote was saved as your draft"
+                          : "; your drafts may have reached it with your earlier vote, so they stay saved until the link returns"))
               .build());
+    } catch (OutcomeUnknownException e) {
+      throw votes ? keepUnconfirmed(access, number, prepared, e) : e;
     }
     if (votes || prepared.getSummary()) {
       drafts.removePublished(access, number, prepared);
@@ -91,6 +99,7 @@ public final class CommentService {
         store.read(
             access.projectId(),
             snapshot -> DraftService.getDraft(snapshot.project(), number, access.principal().id()));
+    boolean hasComments = draft.getCommentsCount() > 0;
     PublishComments batch =
         PublishComments.newBuilder()
             .setSummary(true)
@@ -98,13 +107,30 @@ public final class CommentService {
             .setVerdict(verdict)
             .setRevision(revision)
             .addAllComments(draft.getCommentsList())
+            // Two pages that publish the same comments at once must agree on the summary's ID.
+            .setDraftId(
+                draft.getDraftId() == 0 && hasComments
+                    ? draft.getComments(0).getDraftId()
+                    : draft.getDraftId())
+            .setUnconfirmed(draft.getUnconfirmed() && hasComments)
             .build();
-    // Draft IDs are random, so this ID makes a second submission of the same draft a no-op.
-    String batchId =
-        draft.getCommentsCount() == 0
-            ? requestId
-            : Hashing.sha256().hashBytes(batch.toByteArray()).toString();
-    return publishComments(access, number, batch, batchId);
+    return publishComments(access, number, batch, requestId);
+  }
+
+  private OutcomeUnknownException keepUnconfirmed(
+      ProjectAccess access, int number, PublishComments batch, OutcomeUnknownException failure) {
+    try {
+      drafts.saveBatch(
+          access, number, batch.toBuilder().setUnconfirmed(true).build(), /* requestId= */ "");
+    } catch (RefusedException e) {
+      // A refusal would deny that the vote may have arrived.
+      failure.addSuppressed(e);
+      return failure;
+    }
+    return new OutcomeUnknownException(
+        failure.getMessage()
+            + "; the vote was saved as your draft, and publishing it again duplicates nothing",
+        failure);
   }
 
   /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */

@@ -17,6 +17,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewDraftOrBuilder;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.PublishedDrafts;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.federation.RepeatableIds;
 import dev.legate.federation.RepeatableWrites;
@@ -41,6 +42,8 @@ public final class DraftService {
   private final ReviewStore store;
   private final CommentAnchors anchors;
 
+  private record DraftRow(ReviewDraft stored, ReviewDraft unpublished) {}
+
   public DraftService(ReviewStore store, CommentAnchors anchors) {
     this.store = store;
     this.anchors = anchors;
@@ -48,6 +51,20 @@ public final class DraftService {
 
   /** Returns the user's draft, which is empty if they have none. */
   public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
+    return new PublishedDrafts(project.tables(), number, userId)
+        .removeFrom(readStored(project, number, userId));
+  }
+
+  /** Gives a draft ID to the summary and to each comment that has none. */
+  static PublishComments assignIds(PublishComments batch) {
+    PublishComments.Builder identified = batch.toBuilder().setDraftId(assignId(batch.getDraftId()));
+    identified
+        .getCommentsBuilderList()
+        .forEach(comment -> comment.setDraftId(assignId(comment.getDraftId())));
+    return identified.build();
+  }
+
+  private static ReviewDraft readStored(ProjectView project, int number, long userId) {
     return Messages.readLocal(project, formatKey(number, userId), ReviewDraft.parser());
   }
 
@@ -101,6 +118,7 @@ public final class DraftService {
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
   void saveBatch(ProjectAccess access, int number, PublishComments batch, String requestId) {
     batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
+    PublishComments identified = assignIds(batch);
     updateDraft(
         access,
         number,
@@ -109,9 +127,11 @@ public final class DraftService {
           draft
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
-              .setRevision(batch.getRevision());
-          subtractComments(batch.getCommentsList(), draft.getCommentsList())
-              .forEach(comment -> draft.addComments(assignId(comment)));
+              .setRevision(batch.getRevision())
+              .setDraftId(identified.getDraftId())
+              .setUnconfirmed(draft.getUnconfirmed() || batch.getUnconfirmed())
+              .addAllComments(
+                  subtractComments(identified.getCommentsList(), draft.getCommentsList()));
         });
   }
 
@@ -125,9 +145,13 @@ public final class DraftService {
           draft -> {
             List<NewComment> remaining =
                 subtractComments(draft.getCommentsList(), batch.getCommentsList());
-            if (batch.getVerdict() != Verdict.NO_VERDICT) {
+            boolean hasSummary =
+                (draft.getDraftId() != 0 && batch.getDraftId() == draft.getDraftId())
+                    || batch.getBody().equals(draft.getBody());
+            if (batch.getVerdict() != Verdict.NO_VERDICT
+                || (hasSummary && draft.getVerdict() == Verdict.NO_VERDICT)) {
               draft.clear();
-            } else if (batch.getBody().equals(draft.getBody())) {
+            } else if (hasSummary) {
               draft.clearBody();
             }
             draft.clearComments().addAllComments(remaining);
@@ -146,18 +170,21 @@ public final class DraftService {
       ProjectAccess access, int number, String requestId, Consumer<ReviewDraft.Builder> update) {
     long userId = access.principal().id();
     for (int attempt = 1; ; attempt++) {
-      Optional<ReviewDraft> current =
+      Optional<DraftRow> current =
           store.read(
               access.projectId(),
               snapshot ->
                   RepeatableWrites.isApplied(snapshot.project().local(), requestId)
                       ? Optional.empty()
-                      : Optional.of(getDraft(snapshot.project(), number, userId)));
+                      : Optional.of(
+                          new DraftRow(
+                              readStored(snapshot.project(), number, userId),
+                              getDraft(snapshot.project(), number, userId))));
       if (current.isEmpty()) {
         return;
       }
-      ReviewDraft previous = current.get();
-      ReviewDraft.Builder next = previous.toBuilder();
+      ReviewDraft previous = current.get().stored();
+      ReviewDraft.Builder next = current.get().unpublished().toBuilder();
       update.accept(next);
       try {
         replaceDraft(access, formatKey(number, userId), previous, next.build(), requestId);
@@ -201,10 +228,8 @@ public final class DraftService {
     return comment.toBuilder().clearDraftId().build();
   }
 
-  private static NewComment assignId(NewComment comment) {
-    return comment.toBuilder()
-        .setDraftId(ThreadLocalRandom.current().nextLong(1, MAX_DRAFT_ID))
-        .build();
+  private static long assignId(long draftId) {
+    return draftId == 0 ? ThreadLocalRandom.current().nextLong(1, MAX_DRAFT_ID) : draftId;
   }
 
   /** Returns the index of the comment {@code draftId}, or refuses with {@code NOT_FOUND}. */

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,31 @@ class LongListTest {
 
     assertThat(review.openPage("").locator(".comment pre").allTextContents())
         .containsExactly(table, links);
+  }
+
+  @Test
+  void pagesDirectoryAndLoadsThreadsWithTheirFile() throws IOException {
+    var git = review.project().git();
+    for (int index = 1000; index < 2010; index++) {
+      Files.writeString(git.directory().resolve("z" + index), (index + "\n").repeat(100));
+    }
+    git.run("add", "--all");
+    git.run("commit", "--quiet", "--message", "Add files");
+    git.run("push", "origin", "HEAD:bangalore/change");
+    review
+        .api()
+        .post(
+            review.getApiPath("/pulls/%d/comments"),
+            Map.of("body", "Why this file?", "path", "z1050"));
+
+    Page page = review.openProjectPage("/tree/bangalore/change");
+    followLink(page, "Next");
+    assertThat(page.locator(".item-list li")).hasCount(12);
+
+    page.navigate(review.getPath("/files"));
+    assertThat(page.locator(".thread")).hasCount(0);
+    page.locator(".file-tree a[title=z1050]").click();
+    assertThat(page.locator(".thread")).containsText("Why this file?");
   }
 
   @Test

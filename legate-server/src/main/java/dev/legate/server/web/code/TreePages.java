@@ -10,6 +10,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.web.markdown.Markdown;
 import dev.legate.server.web.page.ImageTypes;
 import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import gg.jte.Content;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class TreePages {
   /** Browsers take many seconds to lay out a longer table. */
   private static final int MAX_LINE_COUNT = 50_000;
 
+  private static final int ENTRIES_PER_PAGE = 1000;
   private static final int MAX_MARKDOWN_BYTES = 1 << 20;
   private static final Pattern MARKDOWN_NAME = Pattern.compile("(?i).*\\.(md|markdown)");
   private static final Pattern README_NAME = Pattern.compile("(?i)readme\\.(md|markdown)");
@@ -85,7 +87,7 @@ public final class TreePages {
       renderMarkdown(location, readme.get(), browse.readFile(repository, readme.get().id()))
           .ifPresent(document -> parameters.put("readme", document));
     }
-    parameters.put("entries", entries);
+    parameters.put("entries", Slice.of(request, entries.stream(), ENTRIES_PER_PAGE));
     pages.render(request, "code/tree", parameters);
   }
 

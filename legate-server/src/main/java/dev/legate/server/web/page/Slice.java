@@ -17,8 +17,13 @@ public record Slice<T>(List<T> items, int number, boolean hasNext, String listUr
 
   /** Cuts the requested page from {@code allItems}, reading one item past its end. */
   public static <T> Slice<T> of(RequestContext request, Stream<T> allItems) {
-    List<T> items = allItems.skip(getOffset(request)).limit(SIZE + 1L).toList();
-    return of(request, items.subList(0, Math.min(items.size(), SIZE)), items.size() > SIZE);
+    return of(request, allItems, SIZE);
+  }
+
+  public static <T> Slice<T> of(RequestContext request, Stream<T> allItems, int pageSize) {
+    long offset = (request.page().number() - 1L) * pageSize;
+    List<T> items = allItems.skip(offset).limit(pageSize + 1L).toList();
+    return of(request, items.subList(0, Math.min(items.size(), pageSize)), items.size() > pageSize);
   }
 
   public static <T> Slice<T> of(RequestContext request, List<T> items, boolean hasNext) {
