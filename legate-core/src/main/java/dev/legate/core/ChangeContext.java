@@ -70,6 +70,7 @@ public final class ChangeContext {
               ProjectView.LFS_OBJECTS,
               Key.of(change.getLfsObject().getSha256()),
               change.getLfsObject());
+      case SETTING -> SiteSettings.apply(this, change.getSetting());
       case EARLY_RECORD -> EarlyRecords.apply(this, change.getEarlyRecord());
       case KIND_NOT_SET ->
           throw new InvariantViolationException(

@@ -42,6 +42,7 @@ final class CommandHandlers {
           Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
       case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
+      case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
       case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** A project's site-local key-value data. */
 public final class LocalView {
@@ -65,19 +66,25 @@ public final class LocalView {
   static void write(MutableTables tables, LocalWrite write) {
     LocalView view = new LocalView(tables);
     for (LocalMutation mutation : write.getMutationsList()) {
-      if (mutation.hasExpectedValue()
-          && !view.find(mutation.getKey())
-              .orElse(ByteString.EMPTY)
-              .equals(mutation.getExpectedValue())) {
-        throw new RefusedException(
-            Code.CONFLICT, "%s was changed concurrently".formatted(mutation.getKey()));
-      }
+      requireExpectedValue(mutation, view::find);
       if (mutation.hasValue()) {
         tables.put(
             ENTRIES, Key.of(mutation.getKey()), mutation.toBuilder().clearExpectedValue().build());
       } else {
         tables.delete(ENTRIES, Key.of(mutation.getKey()));
       }
+    }
+  }
+
+  static void requireExpectedValue(
+      LocalMutation mutation, Function<String, Optional<ByteString>> reader) {
+    if (mutation.hasExpectedValue()
+        && !reader
+            .apply(mutation.getKey())
+            .orElse(ByteString.EMPTY)
+            .equals(mutation.getExpectedValue())) {
+      throw new RefusedException(
+          Code.CONFLICT, "%s was changed concurrently".formatted(mutation.getKey()));
     }
   }
 }

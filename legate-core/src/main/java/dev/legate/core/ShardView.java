@@ -56,9 +56,12 @@ public final class ShardView {
    * Returns the IDs of projects whose log holds something older than the cutoffs in {@code trim}.
    */
   public List<Long> listTrimmableProjects(TrimLog trim) {
-    return Stream.concat(
-            listOlderThan(OLDEST_PAYLOADS, trim.getPayloadsBeforeMillis()).stream(),
-            listOlderThan(OLDEST_RECORDS, trim.getRecordsBeforeMillis()).stream())
+    return Stream.of(
+            listOlderThan(OLDEST_PAYLOADS, trim.getPayloadsBeforeMillis()),
+            listOlderThan(OLDEST_RECORDS, trim.getRecordsBeforeMillis()),
+            listWithInvalidTime(OLDEST_PAYLOADS, trim),
+            listWithInvalidTime(OLDEST_RECORDS, trim))
+        .flatMap(List::stream)
         .distinct()
         .toList();
   }
@@ -68,5 +71,16 @@ public final class ShardView {
         ? List.of()
         : tables.listRange(
             index, Key.EMPTY, Key.of(timeMillis - 1), ScanOrder.ASCENDING, Integer.MAX_VALUE);
+  }
+
+  private List<Long> listWithInvalidTime(Table<Long> index, TrimLog trim) {
+    return trim.hasMaxValidMillis()
+        ? tables.listRange(
+            index,
+            Key.of(trim.getMaxValidMillis() + 1),
+            Key.EMPTY,
+            ScanOrder.ASCENDING,
+            Integer.MAX_VALUE)
+        : List.of();
   }
 }

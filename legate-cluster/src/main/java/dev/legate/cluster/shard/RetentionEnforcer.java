@@ -32,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RetentionEnforcer {
   private static final Duration MAX_TRIM_INTERVAL = Duration.ofMinutes(10);
 
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+
   /** Planning a prune walks the whole project. */
   private static final Duration MAX_PRUNE_INTERVAL = Duration.ofDays(1);
 
@@ -64,6 +66,7 @@ public final class RetentionEnforcer {
         TrimLog.newBuilder()
             .setPayloadsBeforeMillis(now.minus(config.payloadRetention()).toEpochMilli())
             .setRecordsBeforeMillis(now.minus(config.recordRetention()).toEpochMilli())
+            .setMaxValidMillis(now.plus(MAX_CLOCK_SKEW).toEpochMilli())
             .build();
     cluster.listShards().stream()
         .map(ShardLocation::shardId)

@@ -118,7 +118,7 @@ public final class Dependencies {
             collectNames(LoggedRecord.decode(change.getEarlyRecord()), writes, reads);
         // Number blocks are updated only when the stream reaches the record.
         case NUMBERS -> {}
-        case SITE, CATALOG, KIND_NOT_SET -> ordered = true;
+        case SITE, CATALOG, SETTING, KIND_NOT_SET -> ordered = true;
       }
     }
   }

@@ -38,6 +38,7 @@ public final class LogRetention {
     long payloadPosition =
         trimStage(
             tables,
+            trim,
             ShardView.OLDEST_PAYLOADS,
             state.getPayloadTrimmedPosition(),
             logged -> logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis(),
@@ -51,6 +52,7 @@ public final class LogRetention {
     long recordPosition =
         trimStage(
             tables,
+            trim,
             ShardView.OLDEST_RECORDS,
             state.getTrimmedPosition(),
             logged ->
@@ -123,6 +125,7 @@ public final class LogRetention {
   /** Returns the position of the last entry that the stage has trimmed. */
   private static long trimStage(
       MutableTables tables,
+      TrimLog trim,
       Table<Long> ageIndex,
       long trimmedPosition,
       Predicate<LoggedRecord> isExpired,
@@ -134,13 +137,18 @@ public final class LogRetention {
     log.scan(
         trimmedPosition + 1,
         logged ->
-            isExpired.test(logged)
+            (isExpired.test(logged)
+                    || (trim.hasMaxValidMillis()
+                        && logged.record().getTimeMillis() > trim.getMaxValidMillis()))
                 && outboxes.stream()
                     .allMatch(
                         outbox -> VersionVectors.covers(outbox.getAcknowledged(), logged.record()))
                 && expired.add(logged)
                 && expired.size() < MAX_ENTRIES_PER_STAGE
                 && byteCount.addAndGet(logged.encoded().size()) < MAX_BYTES_PER_STAGE);
+    while (!expired.isEmpty() && !isExpired.test(expired.getLast())) {
+      expired.removeLast();
+    }
     if (expired.isEmpty()) {
       return trimmedPosition;
     }

@@ -189,6 +189,7 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.getPinLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
       measure(command -> command.getReserveNumbersBuilder().setSite(bangalore.name).setCount(1000));
       measure(command -> command.setSkipNumbersThrough(5000));
+      measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.setAdoptIncarnation(true));
       measure(command -> command.setClearStreamFault(true));
       measure(command ->

@@ -7,6 +7,7 @@ import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
@@ -117,6 +118,27 @@ class RecordStreamTest extends TwoSiteFixture {
     bangalore.accept(Command.newBuilder().setTrimLog(trim));
     assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim)).isEmpty();
     assertThat(bangalore.view().log().needsSnapshot(VersionVector.getDefaultInstance())).isTrue();
+  }
+
+  @Test
+  void trimsRecordFromTheFutureWithItsSuccessor() {
+    TrimLog trim =
+        TrimLog.newBuilder()
+            .setPayloadsBeforeMillis(5000)
+            .setRecordsBeforeMillis(5000)
+            .setMaxValidMillis(9000)
+            .build();
+    for (long timeMillis : List.of(1_000_000L, 2000L)) {
+      bangalore.timeMillis = timeMillis;
+      bangalore.accept(bangalore.buildPush("bangalore/" + timeMillis, 2));
+      bangalore.deliverTo(frankfurt);
+      assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim)).isNotEmpty();
+
+      bangalore.accept(Command.newBuilder().setTrimLog(trim));
+
+      LogState log = bangalore.view().log().state();
+      assertThat(log.getPosition() - log.getTrimmedPosition()).isEqualTo(timeMillis > 9000 ? 1 : 0);
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static com.google.common.base.Strings.emptyToNull;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
@@ -21,6 +22,7 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.Team;
 import dev.legate.server.http.Json;
 import java.util.List;
@@ -47,6 +49,7 @@ final class AuditEvents {
       case PROTECTION -> Stream.of(describeProtection(change.getProtection()));
       case SITE -> Stream.of(describeSite(change.getSite()));
       case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
+      case SETTING -> Stream.of(describeSetting(change.getSetting()));
       case REVIEW -> describeReview(change.getReview());
       // An early record is listed when its own stream delivers it.
       case NUMBERS, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
@@ -138,6 +141,12 @@ final class AuditEvents {
         .put("id", comment.getId())
         .put("author", comment.getAuthor().getLogin())
         .put("revision", comment.getRevision());
+  }
+
+  private ObjectNode describeSetting(SiteSetting setting) {
+    String action = setting.getValue().isEmpty() ? ".remove" : ".set";
+    return createEvent(SiteSettings.getFeature(setting) + action)
+        .put("target", getName(SiteSettings.getEntityId(setting)));
   }
 
   private ObjectNode describeCatalogChange(CatalogChange change) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
@@ -146,7 +147,8 @@ public final class AuditLog {
 
     private boolean concernsProject(Change change) {
       return change.getCatalog().getProject().getId() == projectId
-          || change.getCatalog().getGrant().getProjectId() == projectId;
+          || change.getCatalog().getGrant().getProjectId() == projectId
+          || (change.hasSetting() && SiteSettings.getEntityId(change.getSetting()) == projectId);
     }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.proto.Credential;
@@ -91,7 +92,7 @@ public final class Authenticator {
         .map(token ->
             Credential.newBuilder().setTokenHash(Secrets.hashSecret(token.strip())).build())
         .flatMap(credential -> resolveInCatalog(new CatalogView(copy), credential))
-        .filter(principal -> !LocalSuspensions.isSuspended(copy.local(), principal.id()));
+        .filter(principal -> !LocalSuspensions.isSuspended(new SiteSettings(copy), principal.id()));
   }
 
   private Optional<Principal> resolveCredential(CatalogView view, Credential credential) {

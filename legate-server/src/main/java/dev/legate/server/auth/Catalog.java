@@ -11,6 +11,7 @@ import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
@@ -92,13 +93,7 @@ public final class Catalog {
   @CanIgnoreReturnValue
   public long execute(Actor actor, CatalogCommand.Builder command, String requestId) {
     CommandResult result =
-        federation.execute(
-            Command.newBuilder()
-                .setProjectId(CATALOG_ID)
-                .setActor(actor)
-                .setRequestId(requestId)
-                .setCatalog(command)
-                .build());
+        federation.execute(newCommand(actor, requestId).setCatalog(command).build());
     long createdId = requireAccepted(result).getCatalog().getId();
     // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
     if (createdId == 0) {
@@ -128,18 +123,33 @@ public final class Catalog {
 
   /** Writes site-local data, which needs no other site. */
   public void writeLocal(List<LocalMutation> mutations) {
-    writeLocal(mutations, /* requestId= */ "");
-  }
-
-  /** Does nothing if a write under {@code requestId} is already applied. */
-  public void writeLocal(List<LocalMutation> mutations, String requestId) {
     requireAccepted(
         federation.execute(
             Command.newBuilder()
                 .setProjectId(CATALOG_ID)
-                .setRequestId(requestId)
                 .setLocalWrite(LocalWrite.newBuilder().addAllMutations(mutations))
                 .build()));
+  }
+
+  /** Returns this site's settings in this node's copy. */
+  public SiteSettings settings() {
+    return new SiteSettings(cluster.catalog());
+  }
+
+  public SiteSettings syncSettings() {
+    return new SiteSettings(cluster.syncCatalog());
+  }
+
+  /** Changes one of this site's settings, which needs no other site. */
+  public void writeSetting(Actor actor, LocalMutation mutation, String requestId) {
+    requireAccepted(
+        federation.execute(newCommand(actor, requestId).setWriteSetting(mutation).build()));
+    syncAllNodes();
+  }
+
+  /** Returns whether an earlier request with this ID changed the catalog or a setting. */
+  public boolean isApplied(String requestId) {
+    return cluster.syncCatalog().log().findRecord(requestId).isPresent();
   }
 
   /** Brings the site's responsive nodes up to date. The staleness bound covers the others. */
@@ -147,6 +157,10 @@ public final class Catalog {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.listNodes().forEach(node -> executor.execute(() -> syncNode(node.name())));
     }
+  }
+
+  private static Command.Builder newCommand(Actor actor, String requestId) {
+    return Command.newBuilder().setProjectId(CATALOG_ID).setActor(actor).setRequestId(requestId);
   }
 
   private void syncNode(String nodeName) {

@@ -5,22 +5,21 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
-import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Users whom this site has suspended by itself, which it can do during a cut. */
 public final class LocalSuspensions {
-  private static final Logger logger = LoggerFactory.getLogger(LocalSuspensions.class);
+
   private static final String KEY_PREFIX = "suspension/";
 
   private static final SiteMethod<Int64Value, BoolValue> IS_SUSPENDED =
@@ -37,8 +36,7 @@ public final class LocalSuspensions {
     this.federation = federation;
     federation.register(
         IS_SUSPENDED,
-        (_, _, userId) ->
-            BoolValue.of(catalog.syncLocal().find(KEY_PREFIX + userId.getValue()).isPresent()));
+        (_, _, userId) -> BoolValue.of(isSuspended(catalog.syncSettings(), userId.getValue())));
   }
 
   public SiteReport querySites(Principal caller, long userId) {
@@ -58,18 +56,16 @@ public final class LocalSuspensions {
   }
 
   public boolean isSuspended(long userId) {
-    return isSuspended(catalog.local(), userId);
+    return isSuspended(catalog.settings(), userId);
   }
 
-  static boolean isSuspended(LocalView local, long userId) {
-    return local.find(KEY_PREFIX + userId).isPresent();
+  static boolean isSuspended(SiteSettings settings, long userId) {
+    return settings.find(KEY_PREFIX + userId).isPresent();
   }
 
   public List<String> listLogins(Principal caller) {
     caller.requireSiteAdmin();
-    return catalog.syncLocal().list(KEY_PREFIX).values().stream()
-        .map(ByteString::toStringUtf8)
-        .toList();
+    return catalog.syncSettings().list(KEY_PREFIX).stream().map(ByteString::toStringUtf8).toList();
   }
 
   public void setSuspended(Principal caller, Account user, boolean suspended, String requestId) {
@@ -77,21 +73,15 @@ public final class LocalSuspensions {
     if (user.getId() == caller.id()) {
       throw new RefusedException(Code.FORBIDDEN, "administrators cannot suspend themselves");
     }
-    writeSuspension(user, suspended, caller.login(), requestId);
+    writeSuspension(user, suspended, caller.toActor(), requestId);
   }
 
-  /** Stores a change that the caller has authorized. {@code actor} is for the log. */
-  public void writeSuspension(Account user, boolean suspended, String actor, String requestId) {
+  /** Stores a change that the caller has authorized. */
+  public void writeSuspension(Account user, boolean suspended, Actor actor, String requestId) {
     LocalMutation.Builder mutation = LocalMutation.newBuilder().setKey(KEY_PREFIX + user.getId());
     if (suspended) {
       mutation.setValue(user.getLoginBytes());
     }
-    catalog.writeLocal(List.of(mutation.build()), requestId);
-    logger.info(
-        "Local suspension changed: user={}, suspended={}, actor={}",
-        user.getLogin(),
-        suspended,
-        actor);
-    catalog.syncAllNodes();
+    catalog.writeSetting(actor, mutation.build(), requestId);
   }
 }

@@ -6,6 +6,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -67,7 +68,7 @@ public final class AdminRecovery {
                 List.of(TokenScope.SITE_ADMIN.toString()),
                 clock.instant().plus(Duration.ofDays(request.getLifetimeDays()))));
     if (suspensions.isSuspended(admin.getId())) {
-      suspensions.writeSuspension(admin, false, caller.node(), /* requestId= */ "");
+      suspensions.writeSuspension(admin, false, Actor.getDefaultInstance(), /* requestId= */ "");
     }
     logger.warn(
         "Issued a recovery token: login={}, tokenId={}, node={}",

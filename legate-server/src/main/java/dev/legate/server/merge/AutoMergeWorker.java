@@ -26,6 +26,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.review.ReviewStore;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final ReviewStore store;
   private final MergeChecker checker;
   private final MergeService merges;
+  private final Admission.Job job;
   private final FailureIsolator isolator;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
@@ -76,6 +78,7 @@ public final class AutoMergeWorker implements AutoCloseable {
       ReviewStore store,
       MergeChecker checker,
       MergeService merges,
+      Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
@@ -84,6 +87,7 @@ public final class AutoMergeWorker implements AutoCloseable {
     this.store = store;
     this.checker = checker;
     this.merges = merges;
+    this.job = admission.newJob("merge when ready", Double.MAX_VALUE);
     this.isolator = new FailureIsolator("auto_merge", meters);
   }
 
@@ -153,14 +157,16 @@ public final class AutoMergeWorker implements AutoCloseable {
   }
 
   private void evaluateReview(Project project, int number) {
-    store
-        .read(
-            project.getId(),
-            snapshot ->
-                snapshot
-                    .reviews()
-                    .findAutoMerge(snapshot.reviews().getReview(number), federation.site()))
-        .ifPresent(request -> mergeOrCancel(project, number, request));
+    try (var _ = job.startTask()) {
+      store
+          .read(
+              project.getId(),
+              snapshot ->
+                  snapshot
+                      .reviews()
+                      .findAutoMerge(snapshot.reviews().getReview(number), federation.site()))
+          .ifPresent(request -> mergeOrCancel(project, number, request));
+    }
   }
 
   /** A review that only a conflict blocks is submitted too, so that its author is told. */

@@ -110,12 +110,12 @@ public final class LegateNode implements AutoCloseable {
 
     CatalogModule catalog =
         closeOnStop(new CatalogModule(config.catalog(), cluster, federation, meters, clock));
-    RescueNotices rescueNotices =
-        new RescueNotices(catalog.catalog(), catalog.authorizer(), federation);
+    RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =
         closeOnStop(
-            new ReviewModule(config.dataDirectory(), cluster, federation, catalog, diffs, meters));
+            new ReviewModule(
+                config.dataDirectory(), cluster, federation, catalog, diffs, admission, meters));
     GitModule git =
         new GitModule(
             config.git(),
@@ -134,6 +134,7 @@ public final class LegateNode implements AutoCloseable {
                 federation,
                 catalog.catalog(),
                 reviews.webhookEvents(),
+                admission,
                 meters,
                 clock));
     AuditModule audit =

@@ -25,6 +25,7 @@ import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchIndexer;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 
@@ -45,6 +46,7 @@ public final class ReviewModule implements AutoCloseable {
       Federation federation,
       CatalogModule catalog,
       DiffService diffs,
+      Admission admission,
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
@@ -63,6 +65,7 @@ public final class ReviewModule implements AutoCloseable {
             store,
             mergeChecker,
             merges,
+            admission,
             meters);
     indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, meters);
     search =

@@ -6,7 +6,6 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.RescueNotice;
-import dev.legate.federation.Federation;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Principal;
@@ -47,7 +46,7 @@ public final class RescueNotices {
   private final Catalog catalog;
   private final Authorizer authorizer;
 
-  public RescueNotices(Catalog catalog, Authorizer authorizer, Federation federation) {
+  public RescueNotices(Catalog catalog, Authorizer authorizer) {
     this.catalog = catalog;
     this.authorizer = authorizer;
   }

@@ -66,24 +66,24 @@ final class DeliveryQueue {
     return getCursor().getLastDeliveryId() - getLastCompletedId() >= MAX_PENDING_COUNT;
   }
 
-  /** Returns the first pending entry that is not overtaken. */
-  Optional<Entry> findFirst() {
-    return findEntry(getLastCompletedId() + 1);
+  /** Returns the first pending delivery that is not overtaken. */
+  Optional<Delivery> findFirst() {
+    return findDelivery(getLastCompletedId() + 1);
   }
 
   /**
-   * Returns a later entry, whose result shows whether the receiver rejects only {@code first}. Each
-   * rejection selects the next one, because several payloads in a row may be at fault.
+   * Returns a later delivery, whose result shows whether the receiver rejects only {@code first}.
+   * Each rejection selects the next one, because several payloads in a row may be at fault.
    */
-  Optional<Entry> findProbe(Delivery first) {
+  Optional<Delivery> findProbe(Delivery first) {
     int probeIndex = first.getRejectionCount() - RetryPolicy.REJECTIONS_BEFORE_PROBE;
     long laterCount = getCursor().getLastDeliveryId() - first.getId();
     return probeIndex < 0 || laterCount <= 0
         ? Optional.empty()
-        : findEntry(first.getId() + 1 + probeIndex % laterCount);
+        : findDelivery(first.getId() + 1 + probeIndex % laterCount);
   }
 
-  Optional<Entry> findDueOvertaken(long nowMillis) {
+  Optional<Delivery> findDueOvertaken(long nowMillis) {
     List<Long> ids = new ArrayList<>();
     project
         .local()
@@ -92,15 +92,21 @@ final class DeliveryQueue {
             ScanOrder.ASCENDING,
             (_, id) -> !ids.add(Long.valueOf(id.toStringUtf8())));
     return ids.stream()
-        .flatMap(id -> findEntry(id).stream())
-        .filter(entry -> RetryPolicy.getDueMillis(entry.delivery()) <= nowMillis)
+        .flatMap(id -> findDelivery(id).stream())
+        .filter(delivery -> RetryPolicy.getDueMillis(delivery) <= nowMillis)
         .findFirst();
   }
 
-  Optional<Entry> findEntry(long id) {
-    return findDelivery(id)
-        .map(delivery ->
-            new Entry(delivery, project.local().find(formatPayloadKey(id)).orElseThrow()));
+  Optional<Delivery> findDelivery(long id) {
+    return project
+        .local()
+        .find(formatDeliveryKey(id))
+        .map(value -> Messages.parse(Delivery.parser(), value));
+  }
+
+  Entry loadEntry(Delivery delivery) {
+    return new Entry(
+        delivery, project.local().find(formatPayloadKey(delivery.getId())).orElseThrow());
   }
 
   /** Returns the pending and the retained completed deliveries, newest first. */
@@ -122,7 +128,12 @@ final class DeliveryQueue {
     LocalWrite.Builder write = LocalWrite.newBuilder().addAllMutations(order.getMutations());
     long id = newCursor.getLastDeliveryId();
     for (Entry entry : entries) {
-      Delivery delivery = entry.delivery().toBuilder().setId(++id).setPending(true).build();
+      Delivery delivery =
+          entry.delivery().toBuilder()
+              .setId(++id)
+              .setPending(true)
+              .setPayloadBytes(entry.payload().size())
+              .build();
       write.addMutations(putValue(formatDeliveryKey(id), delivery.toByteString()));
       write.addMutations(putValue(formatPayloadKey(id), entry.payload()));
     }
@@ -195,13 +206,6 @@ final class DeliveryQueue {
     write
         .addMutations(deleteKey(formatDeliveryKey(delivery.getId())))
         .addMutations(deleteKey(formatPayloadKey(delivery.getId())));
-  }
-
-  private Optional<Delivery> findDelivery(long id) {
-    return project
-        .local()
-        .find(formatDeliveryKey(id))
-        .map(value -> Messages.parse(Delivery.parser(), value));
   }
 
   private long getLastCompletedId() {

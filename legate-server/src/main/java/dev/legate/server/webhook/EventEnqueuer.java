@@ -70,15 +70,12 @@ final class EventEnqueuer {
         return false;
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
-      if (cursor.getActivatedAtMillis() == 0) {
+      if (cursor.getActivatedAtMillis() < hook.getActivatedAtMillis()) {
         // A deleted hook has no cursor either, and this node's copy of the hooks may be stale.
         if (!hooks.isActive(hook)) {
           return false;
         }
-        cursor
-            .setActivatedAtMillis(hook.getActivatedAtMillis())
-            .setLogPosition(findStartPosition(log, project))
-            .clearEventIndex();
+        startCursor(cursor, log, project, hook);
       }
       if (!cursor.hasProcessed()) {
         cursor
@@ -93,6 +90,20 @@ final class EventEnqueuer {
       requireAccepted(cluster.submit(queue.appendEntries(batch.entries, cursor)));
       return true;
     }
+  }
+
+  /** Starts a cursor that the activation did not set, or that a restore has lost. */
+  private void startCursor(
+      DeliveryCursor.Builder cursor, LogView log, Project project, Webhook hook) {
+    // The incarnation changes at the end of a recovery.
+    catalog.requireSiteReadable();
+    if (hook.getIncarnation() < hooks.getSite().getIncarnation()) {
+      cursor.setSkipBeforeMillis(hook.getActivatedAtMillis());
+    }
+    if (cursor.getActivatedAtMillis() == 0) {
+      cursor.setLogPosition(findStartPosition(log, project)).clearEventIndex();
+    }
+    cursor.setActivatedAtMillis(hook.getActivatedAtMillis());
   }
 
   /** Completes {@code event} with the fields that all events share. */
@@ -185,6 +196,9 @@ final class EventEnqueuer {
     public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
       int index = -1;
       for (ProjectRecord record : records) {
+        if (record.getTimeMillis() < cursor.getSkipBeforeMillis()) {
+          continue;
+        }
         for (WebhookEvent event : createEvents(project, hook, handle, record)) {
           if (++index < cursor.getEventIndex() || !isSubscribed(hook, event)) {
             continue;

@@ -1,15 +1,16 @@
 package dev.legate.server.webhook;
 
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
-import dev.legate.core.LocalView;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
-import dev.legate.federation.RepeatableWrites;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Webhook;
 import java.util.HexFormat;
@@ -25,28 +26,30 @@ final class HookStore {
   private static final int INCARNATION_BITS = 5;
   private static final int MAX_INSERT_ATTEMPTS = 50;
 
+  private final SiteCluster cluster;
   private final Catalog catalog;
 
-  HookStore(Catalog catalog) {
+  HookStore(SiteCluster cluster, Catalog catalog) {
+    this.cluster = cluster;
     this.catalog = catalog;
   }
 
   /** Returns the hooks of a project or an organization, with all acknowledged changes. */
   List<Webhook> listHooks(long targetId) {
-    return readHooks(catalog.syncLocal(), KEY_PREFIX + targetId + "/");
+    return readHooks(catalog.syncSettings(), KEY_PREFIX + targetId + "/");
   }
 
   /** Returns the active hooks that observe {@code project}, from this node's copy. */
   List<Webhook> listObservers(Project project) {
     return Stream.of(project.getId(), project.getOwnerId())
-        .flatMap(targetId -> readHooks(catalog.local(), KEY_PREFIX + targetId + "/").stream())
+        .flatMap(targetId -> readHooks(catalog.settings(), KEY_PREFIX + targetId + "/").stream())
         .filter(Webhook::getActive)
         .toList();
   }
 
   Stream<Project> streamObservedProjects() {
     CatalogView view = catalog.syncView();
-    return readHooks(catalog.local(), KEY_PREFIX).stream()
+    return readHooks(catalog.settings(), KEY_PREFIX).stream()
         .map(Webhook::getTargetId)
         .distinct()
         .flatMap(id -> streamProjects(view, id));
@@ -63,6 +66,10 @@ final class HookStore {
   boolean isActive(Webhook hook) {
     return listHooks(hook.getTargetId()).stream()
         .anyMatch(current -> current.getId() == hook.getId() && current.getActive());
+  }
+
+  SiteState getSite() {
+    return cluster.syncCatalog().findSite(cluster.site()).orElseThrow();
   }
 
   /** Returns an ID of 31 bits that no other site or incarnation can issue. */
@@ -84,30 +91,23 @@ final class HookStore {
     }
   }
 
-  /** Returns whether an earlier request with {@code requestId} has changed a hook. */
-  boolean isApplied(String requestId) {
-    return RepeatableWrites.isApplied(catalog.syncLocal(), requestId);
-  }
-
   Optional<Webhook> findCreatedHook(long targetId, String requestId) {
     return listHooks(targetId).stream()
         .filter(hook -> hook.getCreationRequestId().equals(requestId))
         .findFirst();
   }
 
-  void insertHook(Webhook hook) {
-    replaceHook(Webhook.getDefaultInstance(), hook, hook.getCreationRequestId());
+  void insertHook(Actor actor, Webhook hook) {
+    replaceHook(actor, Webhook.getDefaultInstance(), hook, hook.getCreationRequestId());
   }
 
-  void replaceHook(Webhook previous, Webhook hook, String requestId) {
-    catalog.writeLocal(
-        List.of(putHook(hook).setExpectedValue(previous.toByteString()).build()), requestId);
-    catalog.syncAllNodes();
+  void replaceHook(Actor actor, Webhook previous, Webhook hook, String requestId) {
+    catalog.writeSetting(
+        actor, putHook(hook).setExpectedValue(previous.toByteString()).build(), requestId);
   }
 
-  void deleteHook(Webhook hook, String requestId) {
-    catalog.writeLocal(List.of(LocalEntries.deleteKey(formatKey(hook))), requestId);
-    catalog.syncAllNodes();
+  void deleteHook(Actor actor, Webhook hook, String requestId) {
+    catalog.writeSetting(actor, LocalEntries.deleteKey(formatKey(hook)), requestId);
   }
 
   private static LocalMutation.Builder putHook(Webhook hook) {
@@ -118,8 +118,8 @@ final class HookStore {
     return KEY_PREFIX + hook.getTargetId() + "/" + HexFormat.of().toHexDigits(hook.getId());
   }
 
-  private static List<Webhook> readHooks(LocalView local, String prefix) {
-    return local.list(prefix).values().stream()
+  private static List<Webhook> readHooks(SiteSettings settings, String prefix) {
+    return settings.list(prefix).stream()
         .map(value -> Messages.parse(Webhook.parser(), value))
         .toList();
   }

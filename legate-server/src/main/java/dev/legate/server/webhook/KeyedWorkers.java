@@ -3,6 +3,7 @@ package dev.legate.server.webhook;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.storage.admission.Admission;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class KeyedWorkers<K> implements AutoCloseable {
   }
 
   private final FailureIsolator isolator;
+  private final Admission.Job job;
   private final Step<K> step;
   private final Semaphore permits;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -31,8 +33,9 @@ final class KeyedWorkers<K> implements AutoCloseable {
   /** For each running worker, whether it was signaled since its current step began. */
   private final Map<K, Boolean> signals = new ConcurrentHashMap<>();
 
-  KeyedWorkers(int maxConcurrentSteps, FailureIsolator isolator, Step<K> step) {
+  KeyedWorkers(int maxConcurrentSteps, FailureIsolator isolator, Admission.Job job, Step<K> step) {
     this.isolator = isolator;
+    this.job = job;
     this.step = step;
     this.permits = new Semaphore(maxConcurrentSteps, true);
   }
@@ -73,7 +76,7 @@ final class KeyedWorkers<K> implements AutoCloseable {
   private Optional<Duration> runStep(K key) throws InterruptedException {
     AtomicReference<Optional<Duration>> delay = new AtomicReference<>(Optional.of(FAILURE_DELAY));
     permits.acquire();
-    try {
+    try (var _ = job.startTask()) {
       isolator.runTask(key, () -> delay.set(step.run(key)));
     } finally {
       permits.release();

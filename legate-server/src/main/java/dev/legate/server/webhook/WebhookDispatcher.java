@@ -18,6 +18,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import dev.legate.storage.admission.Admission;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,7 @@ final class WebhookDispatcher implements AutoCloseable {
   private final HookStore hooks;
   private final EventEnqueuer enqueuer;
   private final WebhookSender sender;
+  private final Admission admission;
   private final Clock clock;
   private final Map<Integer, Long> tenureCounts = new ConcurrentHashMap<>();
   private final KeyedWorkers<Tenure> sweepWorkers;
@@ -73,16 +75,22 @@ final class WebhookDispatcher implements AutoCloseable {
       EventEnqueuer enqueuer,
       WebhookSender sender,
       FailureIsolator isolator,
+      Admission admission,
       Clock clock) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.hooks = hooks;
     this.enqueuer = enqueuer;
     this.sender = sender;
+    this.admission = admission;
     this.clock = clock;
-    sweepWorkers = new KeyedWorkers<>(1, isolator, this::sweepShard);
-    enqueueWorkers = new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, isolator, this::enqueueEvents);
-    sendWorkers = new KeyedWorkers<>(MAX_CONCURRENT_SENDS, isolator, this::sendNext);
+    Admission.Job rendering = admission.newJob("webhook events", Double.MAX_VALUE);
+    // Separate, so that slow receivers cannot hold the memory for rendering.
+    Admission.Job sending = admission.newJob("webhook deliveries", Double.MAX_VALUE);
+    sweepWorkers = new KeyedWorkers<>(1, isolator, rendering, this::sweepShard);
+    enqueueWorkers =
+        new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, isolator, rendering, this::enqueueEvents);
+    sendWorkers = new KeyedWorkers<>(MAX_CONCURRENT_SENDS, isolator, sending, this::sendNext);
     cluster.addRecordListener((shardId, projectId, _) -> {
       if (projectId != CATALOG_ID && cluster.isLeader(shardId)) {
         enqueueWorkers.signal(projectId);
@@ -216,22 +224,27 @@ final class WebhookDispatcher implements AutoCloseable {
     return advanced ? CONTINUE : Optional.of(RetryPolicy.getDelay(first));
   }
 
-  /** Attempts the entry that {@code selector} finds, if any, and stores and returns the result. */
+  /**
+   * Attempts the delivery that {@code selector} finds, if any, and stores and returns the result.
+   */
   private Optional<Delivery> attemptDelivery(
-      QueueId id, Webhook hook, Function<DeliveryQueue, Optional<DeliveryQueue.Entry>> selector) {
-    Optional<DeliveryQueue.Entry> entry;
+      QueueId id, Webhook hook, Function<DeliveryQueue, Optional<Delivery>> selector) {
+    DeliveryQueue.Entry entry;
     try (ProjectHandle handle = cluster.read(id.projectId())) {
-      entry = selector.apply(new DeliveryQueue(handle.view(), hook));
-    }
-    if (entry.isEmpty()) {
-      return Optional.empty();
+      DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
+      Optional<Delivery> delivery = selector.apply(queue);
+      if (delivery.isEmpty()) {
+        return Optional.empty();
+      }
+      admission.getCurrentTask().newReservation().add(delivery.get().getPayloadBytes());
+      entry = queue.loadEntry(delivery.get());
     }
     // A recovering site would refuse the fetch with which the receiver responds to the event.
     catalog.requireSiteReadable();
-    Delivery result = sender.attemptDelivery(hook, entry.get());
+    Delivery result = sender.attemptDelivery(hook, entry);
     try (ProjectHandle handle = cluster.readStale(id.projectId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
-      requireAccepted(cluster.submit(queue.recordAttempt(entry.get().delivery(), result)));
+      requireAccepted(cluster.submit(queue.recordAttempt(entry.delivery(), result)));
       if (!result.getPending() && !RecordReader.isAtEnd(handle.view().log(), queue.getCursor())) {
         // The queue may have been full.
         enqueueWorkers.signal(id.projectId());

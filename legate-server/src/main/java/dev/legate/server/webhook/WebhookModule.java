@@ -6,6 +6,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.CatalogConfig;
 import dev.legate.server.http.Routes;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
@@ -22,16 +23,19 @@ public final class WebhookModule implements AutoCloseable {
       Federation federation,
       Catalog catalog,
       WebhookEvent.Source reviewEvents,
+      Admission admission,
       MeterRegistry meters,
       Clock clock) {
     AllowList allowList = new AllowList(config.webhookAllowList());
     FailureIsolator isolator = new FailureIsolator("webhooks", meters);
-    HookStore hooks = new HookStore(catalog);
+    HookStore hooks = new HookStore(cluster, catalog);
     EventEnqueuer enqueuer =
         new EventEnqueuer(
             cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), isolator, clock);
     sender = new WebhookSender(allowList, meters, clock);
-    dispatcher = new WebhookDispatcher(cluster, catalog, hooks, enqueuer, sender, isolator, clock);
+    dispatcher =
+        new WebhookDispatcher(
+            cluster, catalog, hooks, enqueuer, sender, isolator, admission, clock);
     service =
         new WebhookService(
             cluster,

@@ -10,9 +10,11 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -74,14 +76,16 @@ public final class WebhookService {
   /** A project or an organization whose hooks the caller is authorized to manage. */
   public static final class Target {
     private final long id;
+    private final Actor actor;
 
-    private Target(long id) {
+    private Target(long id, Principal caller) {
       this.id = id;
+      this.actor = caller.toActor();
     }
 
     public static Target of(ProjectAccess access) {
       access.require(Permission.ADMIN);
-      return new Target(access.projectId());
+      return new Target(access.projectId(), access.principal());
     }
   }
 
@@ -112,7 +116,7 @@ public final class WebhookService {
     OrganizationService.requireOwner(view, caller, id);
     // Payloads disclose the content of every project.
     caller.requireScope(TokenScope.READ_REPO);
-    return new Target(id);
+    return new Target(id, caller);
   }
 
   public List<Webhook> listHooks(Target target) {
@@ -131,7 +135,7 @@ public final class WebhookService {
   @CanIgnoreReturnValue
   public Webhook createHook(
       Target target, Settings settings, String baseUrl, String sshBaseUrl, String requestId) {
-    if (!hooks.isApplied(requestId)) {
+    if (!catalog.isApplied(requestId)) {
       insertHook(target, settings, baseUrl, sshBaseUrl, requestId);
     }
     Optional<Webhook> created;
@@ -165,17 +169,17 @@ public final class WebhookService {
     requireAccepted(
         federation.execute(
             Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
+    SiteState site = hooks.getSite();
     Webhook created =
-        hook.setId(hooks.allocateId(cluster.syncCatalog().findSite(cluster.site()).orElseThrow()))
-            .build();
+        hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation()).build();
     // The cursors come first, so that no clock has to decide which records predate the hook.
     queues.startQueues(created);
-    hooks.insertHook(created);
+    hooks.insertHook(target.actor, created);
     dispatcher.wakeLeaders(target.id);
   }
 
   public Webhook updateHook(Target target, int hookId, Settings settings, String requestId) {
-    boolean repeated = hooks.isApplied(requestId);
+    boolean repeated = catalog.isApplied(requestId);
     Webhook previous = getHook(target, hookId);
     if (repeated) {
       return previous;
@@ -184,9 +188,10 @@ public final class WebhookService {
     applySettings(hook, settings);
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
-      queues.startQueues(hook.setActivatedAtMillis(clock.millis()).build());
+      hook.setActivatedAtMillis(clock.millis()).setIncarnation(hooks.getSite().getIncarnation());
+      queues.startQueues(hook.build());
     }
-    hooks.replaceHook(previous, hook.build(), requestId);
+    hooks.replaceHook(target.actor, previous, hook.build(), requestId);
     if (activated) {
       dispatcher.wakeLeaders(target.id);
     }
@@ -194,15 +199,16 @@ public final class WebhookService {
   }
 
   public void deleteHook(Target target, int hookId, String requestId) {
-    if (hooks.isApplied(requestId)) {
+    if (catalog.isApplied(requestId)) {
       return;
     }
     Webhook hook = getHook(target, hookId);
     // The hook goes last, so that repeating an interrupted deletion removes the remaining logs.
-    hooks.replaceHook(hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
+    hooks.replaceHook(
+        target.actor, hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
     try {
       queues.deleteQueues(hook);
-      hooks.deleteHook(hook, requestId);
+      hooks.deleteHook(target.actor, hook, requestId);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(
           "the webhook is inactive, but not yet deleted; repeat the request: " + e.getMessage(), e);
@@ -241,7 +247,7 @@ public final class WebhookService {
   }
 
   DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
-    return readQueue(access, hookId, queue -> queue.findEntry(deliveryId))
+    return readQueue(access, hookId, queue -> queue.findDelivery(deliveryId).map(queue::loadEntry))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
   }

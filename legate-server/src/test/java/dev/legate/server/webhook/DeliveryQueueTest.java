@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,10 +55,10 @@ class DeliveryQueueTest {
   @Test
   void overtakesRejectedPayloadsAndRetriesThemLater() {
     List<Long> acceptedIds = new ArrayList<>();
-    Function<DeliveryQueue.Entry, Delivery> rejectFirstThree =
-        entry -> {
-          long id = entry.delivery().getId();
-          return recordAttempt(entry, id > 3 && acceptedIds.add(id) ? 200 : 500, 0);
+    UnaryOperator<Delivery> rejectFirstThree =
+        delivery -> {
+          long id = delivery.getId();
+          return recordAttempt(delivery, id > 3 && acceptedIds.add(id) ? 200 : 500, 0);
         };
     for (int round = 0; round < 200; round++) {
       var _ =
@@ -83,14 +83,14 @@ class DeliveryQueueTest {
   }
 
   @CanIgnoreReturnValue
-  private Delivery recordAttempt(DeliveryQueue.Entry entry, int status, long timeMillis) {
+  private Delivery recordAttempt(Delivery delivery, int status, long timeMillis) {
     Delivery.Builder result =
-        entry.delivery().toBuilder()
-            .setAttemptCount(entry.delivery().getAttemptCount() + 1)
+        delivery.toBuilder()
+            .setAttemptCount(delivery.getAttemptCount() + 1)
             .setAttemptedAtMillis(timeMillis)
             .setStatusCode(status);
     RetryPolicy.classifyAttempt(result);
-    applyCommand(queue.recordAttempt(entry.delivery(), result.build()));
+    applyCommand(queue.recordAttempt(delivery, result.build()));
     return result.build();
   }
 

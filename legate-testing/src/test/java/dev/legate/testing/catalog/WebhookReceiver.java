@@ -72,6 +72,10 @@ public final class WebhookReceiver implements AutoCloseable {
     this.responder = responder;
   }
 
+  void clearDeliveries() {
+    received.clear();
+  }
+
   /** Waits for {@code count} distinct deliveries that got {@code status}, and returns all such. */
   List<Received> awaitDeliveries(int status, int count) {
     return await()

@@ -14,7 +14,6 @@ import dev.legate.server.webhook.WebhookService.Settings;
 import dev.legate.server.webhook.WebhookService.Target;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
-import java.io.IOException;
 import java.util.Map;
 
 /** A project's webhooks at this site, with their deliveries. */
@@ -78,7 +77,7 @@ public final class WebhookPages {
     pages.redirect(request, getSettingsUrl(request, "/hooks"));
   }
 
-  private void sendPing(RequestContext request) throws IOException {
+  private void sendPing(RequestContext request) {
     webhooks.sendPing(request.access(), getHookId(request), request.requestId());
     redirectToHook(request, getHookId(request));
   }

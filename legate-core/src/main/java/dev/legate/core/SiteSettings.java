@@ -1,0 +1,73 @@
+package dev.legate.core;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.SiteSetting;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The settings that a site changes by itself, such as webhooks. They travel in the catalog's
+ * records, so a restored site recovers them from its peers.
+ */
+public final class SiteSettings {
+  /** Keyed by "SITE/KEY". A row, even an empty one, overrides format version 3's local entry. */
+  private static final Table<SiteSetting> SETTINGS = Table.ofMessages(0x5e, SiteSetting.parser());
+
+  private final ProjectView catalog;
+
+  public SiteSettings(ProjectView catalog) {
+    this.catalog = catalog;
+  }
+
+  public static String getFeature(SiteSetting setting) {
+    return splitKey(setting).getFirst();
+  }
+
+  public static long getEntityId(SiteSetting setting) {
+    return Long.parseLong(splitKey(setting).get(1));
+  }
+
+  public Optional<ByteString> find(String key) {
+    return catalog
+        .tables()
+        .find(SETTINGS, Key.of(catalog.site() + "/" + key))
+        .map(SiteSetting::getValue)
+        .or(() -> catalog.local().find(key))
+        .filter(value -> !value.isEmpty());
+  }
+
+  /** Returns the values whose key starts with {@code prefix}, in key order. */
+  public List<ByteString> list(String prefix) {
+    Map<String, ByteString> values = new TreeMap<>(catalog.local().list(prefix));
+    catalog
+        .tables()
+        .list(SETTINGS, Key.ofPrefix(catalog.site() + "/" + prefix))
+        .forEach(setting -> values.put(setting.getKey(), setting.getValue()));
+    return values.values().stream().filter(value -> !value.isEmpty()).toList();
+  }
+
+  static void write(CommandContext context, LocalMutation mutation) {
+    LocalView.requireExpectedValue(mutation, new SiteSettings(context.view())::find);
+    context.emit(
+        Change.newBuilder()
+            .setSetting(
+                SiteSetting.newBuilder().setKey(mutation.getKey()).setValue(mutation.getValue())));
+  }
+
+  static void apply(ChangeContext context, SiteSetting setting) {
+    context
+        .tables()
+        .put(SETTINGS, Key.of(context.record().getOrigin() + "/" + setting.getKey()), setting);
+  }
+
+  private static List<String> splitKey(SiteSetting setting) {
+    return Splitter.on('/').splitToList(setting.getKey());
+  }
+}

@@ -1,0 +1,75 @@
+package dev.legate.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreSettingsTest {
+  private static final String REF = "refs/heads/main";
+
+  @Test
+  void eachSiteRecoversHooksAndSuspensionsThatChangedAfterItsBackup(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      for (TestSite site : cluster.sites()) {
+        try (WebhookReceiver receiver = new WebhookReceiver()) {
+          verifyRecovery(cluster, site, receiver, directory.resolve(site.name()));
+        }
+      }
+    }
+  }
+
+  private static void verifyRecovery(
+      TestCluster cluster, TestSite site, WebhookReceiver receiver, Path directory) {
+    TestUser admin = cluster.admin();
+    TestUser suspended = cluster.createUser("suspended");
+    TestProject project = cluster.createProject(admin);
+    RestClient api = site.api(admin);
+    String hooks = project.apiPath("/hooks");
+    StockGit git = StockGit.init(directory.resolve("work"), site.remoteUrl(admin, project));
+    pushCommit(git, "before the hook");
+    JsonNode deleted = api.post(hooks, Map.of("config", Map.of("url", receiver.getUrl() + "old")));
+    Path backup = directory.resolve("backup.zip");
+    site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+
+    api.delete(hooks + "/" + deleted.path("id"));
+    pushCommit(git, "between the backup and the hook");
+    JsonNode created =
+        api.post(hooks, Map.of("config", Map.of("url", receiver.getUrl(), "secret", "secret")));
+    String firstId = pushCommit(git, "after the hook");
+    site.runCli(admin, "user", "suspend", "--local", suspended.login()).requireSuccess();
+    cluster.awaitConvergence();
+    cluster.restoreSite(site, backup);
+    receiver.clearDeliveries();
+    cluster.startSite(site);
+
+    receiver.awaitDeliveries(200, 1);
+    assertThat(api.get(hooks)).containsExactly(created);
+    String secondId = pushCommit(git, "after the restore");
+    receiver.awaitDeliveries(200, 2);
+    assertThat(receiver.listPushedIds(REF)).containsExactly(firstId, secondId);
+    for (TestSite other : cluster.sites()) {
+      assertThat(other.api(suspended).send("GET", "/api/v3/user", null).status())
+          .isEqualTo(other.equals(site) ? 401 : 200);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static String pushCommit(StockGit git, String content) {
+    String commitId = git.commitFile("file", content, "Change the file");
+    git.run("push", "origin", REF);
+    return commitId;
+  }
+}
