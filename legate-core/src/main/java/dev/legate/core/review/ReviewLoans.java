@@ -45,7 +45,7 @@ public final class ReviewLoans {
     Optional<RefHistoryEntry> update = findLastSourceUpdate(context.view(), review);
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.clearLoan();
-    if (update.filter(last -> last.getNewId().isEmpty()).isPresent()) {
+    if (wasSourceDeleted(context.view(), review)) {
       writer.recordSourceDeletion();
     } else if (Reviews.isOpen(review)) {
       writer.advanceToSourceTip();
@@ -87,6 +87,18 @@ public final class ReviewLoans {
           "review #%d has a pending merge; try again when it has ended"
               .formatted(review.getNumber()));
     }
+  }
+
+  /** A branch that was created again under the same name is not the review's branch. */
+  private static boolean wasSourceDeleted(ProjectView view, Review review) {
+    return view
+        .refs()
+        .listHistory(
+            Reviews.getSourceRef(review),
+            review.getLoan().getSourceVersion() + 1,
+            Integer.MAX_VALUE)
+        .stream()
+        .anyMatch(update -> update.getNewId().isEmpty());
   }
 
   private static Optional<RefHistoryEntry> findLastSourceUpdate(ProjectView view, Review review) {

@@ -83,7 +83,6 @@ final class LeaseLedger {
     String tipId = view.refs().getObjectId(Reviews.getSourceRef(review));
     Violation.check(
         view.leases().findRow(Scopes.ofReview(review.getNumber())).isEmpty()
-            && !tipId.isEmpty()
             && (!Reviews.isOpen(review) || tipId.equals(Reviews.getHeadId(review))),
         "review %d does not follow its source branch %s",
         review.getNumber(),
