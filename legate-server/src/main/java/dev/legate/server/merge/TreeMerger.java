@@ -1,7 +1,11 @@
 package dev.legate.server.merge;
 
+import dev.legate.server.merge.threeway.MergeLimitException;
+import dev.legate.server.merge.threeway.ThreeWayMerge;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.CommitBuilder;
@@ -14,64 +18,97 @@ import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Merges the trees of commits in memory. {@code reader} must see what {@code inserter} writes. */
 record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
-  private static final int MAX_BASE_DEPTH = 20;
-  private static final String BASE_CONFLICT =
-      "the review and its target have several merge bases; merge the target into the review to settle their conflict";
+  private static final int MAX_BASE_MERGE_COUNT = 200;
+  private static final PersonIdent VIRTUAL_BASE_AUTHOR =
+      new PersonIdent("Legate", "", Instant.EPOCH, ZoneOffset.UTC);
 
   /** Returns the tree that merging the commit {@code head} into {@code target} gives. */
   ObjectId mergeCommits(ObjectId target, ObjectId head) throws IOException, MergeConflictException {
+    Operation operation = new Operation(target);
     ObjectId base =
-        findBase(target, head, 0)
+        operation
+            .findBase(target, head, 0)
             .orElseThrow(() ->
                 new MergeConflictException(
                     "the review and its target have no common history", List.of()));
-    return mergeTrees(base, target, head, "the review conflicts with its target");
+    return requireClean(
+        operation.mergeTrees(base, target, head, 0), "the review conflicts with its target");
   }
 
   /** Returns the tree of {@code onto} with the change from {@code base} to {@code head} applied. */
   ObjectId applyChange(ObjectId base, ObjectId head, ObjectId onto)
       throws IOException, MergeConflictException {
-    return mergeTrees(
-        base,
-        onto,
-        head,
+    if (readTreeId(base).equals(readTreeId(onto))) {
+      return readTreeId(head);
+    }
+    return requireClean(
+        new Operation(onto).mergeTrees(base, onto, head, 0),
         "commit %s conflicts with the target".formatted(head.abbreviate(10).name()));
   }
 
-  private ObjectId mergeTrees(ObjectId base, ObjectId ours, ObjectId theirs, String conflictMessage)
-      throws IOException, MergeConflictException {
+  private static ObjectId requireClean(ThreeWayMerge.Result result, String conflictMessage)
+      throws MergeConflictException {
+    if (!result.conflictingPaths().isEmpty()) {
+      throw new MergeConflictException(conflictMessage, result.conflictingPaths());
+    }
+    return result.treeId();
+  }
+
+  private ObjectId readTreeId(ObjectId commitOrTreeId) throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
-      ObjectId baseTree = walk.parseTree(base);
-      ObjectId ourTree = walk.parseTree(ours);
-      ObjectId theirTree = walk.parseTree(theirs);
-      return baseTree.equals(ourTree)
-          ? theirTree
-          : new ThreeWayMerge(reader, inserter, baseTree, ourTree, theirTree)
-              .mergeTrees(conflictMessage);
+      return walk.parseTree(commitOrTreeId);
     }
   }
 
-  /** Returns the merge base. Several are merged into one temporary commit, as Git does. */
-  private Optional<ObjectId> findBase(ObjectId first, ObjectId second, int depth)
-      throws IOException, MergeConflictException {
-    if (depth > MAX_BASE_DEPTH) {
-      throw new MergeConflictException(BASE_CONFLICT, List.of());
-    }
-    ObjectId combined = null;
-    for (ObjectId base : RevisionRanges.listMergeBases(reader, first, second)) {
-      combined = combined == null ? base : combineBases(combined, base, depth + 1);
-    }
-    return Optional.ofNullable(combined);
+  private static MergeConflictException createLimitError(String cause) {
+    return new MergeConflictException(
+        "the merge is too large for the server (%s); merge the target into the review with Git, or rebase it"
+            .formatted(cause),
+        List.of());
   }
 
-  private ObjectId combineBases(ObjectId first, ObjectId second, int depth)
-      throws IOException, MergeConflictException {
-    ObjectId base = findBase(first, second, depth).orElse(inserter.insert(new TreeFormatter()));
-    CommitBuilder commit = new CommitBuilder();
-    commit.setTreeId(mergeTrees(base, first, second, BASE_CONFLICT));
-    commit.setParentIds(first, second);
-    commit.setAuthor(new PersonIdent("Legate", ""));
-    commit.setCommitter(commit.getAuthor());
-    return inserter.insert(commit);
+  /** One merge into {@code target}, with the merges of its bases. */
+  private final class Operation {
+    private final ObjectId target;
+    private int baseMergeCount;
+
+    Operation(ObjectId target) {
+      this.target = target;
+    }
+
+    ThreeWayMerge.Result mergeTrees(ObjectId base, ObjectId ours, ObjectId theirs, int depth)
+        throws IOException, MergeConflictException {
+      try {
+        return new ThreeWayMerge(reader, inserter, readTreeId(target), depth)
+            .mergeTrees(readTreeId(base), readTreeId(ours), readTreeId(theirs));
+      } catch (MergeLimitException e) {
+        throw createLimitError(String.valueOf(e.getMessage()));
+      }
+    }
+
+    /** Returns the merge base. Several are merged into a virtual one, oldest first, as Git does. */
+    Optional<ObjectId> findBase(ObjectId first, ObjectId second, int depth)
+        throws IOException, MergeConflictException {
+      ObjectId combined = null;
+      for (ObjectId base : RevisionRanges.listMergeBases(reader, first, second).reversed()) {
+        combined = combined == null ? base : combineBases(combined, base, depth + 1);
+      }
+      return Optional.ofNullable(combined);
+    }
+
+    /** A conflict stays in the result, so it recurs unless both sides resolved it alike. */
+    private ObjectId combineBases(ObjectId first, ObjectId second, int depth)
+        throws IOException, MergeConflictException {
+      if (++baseMergeCount > MAX_BASE_MERGE_COUNT) {
+        throw createLimitError("it has more than %d merge bases".formatted(MAX_BASE_MERGE_COUNT));
+      }
+      ObjectId base = findBase(first, second, depth).orElse(inserter.insert(new TreeFormatter()));
+      CommitBuilder commit = new CommitBuilder();
+      commit.setTreeId(mergeTrees(base, first, second, depth).treeId());
+      commit.setParentIds(first, second);
+      commit.setAuthor(VIRTUAL_BASE_AUTHOR);
+      commit.setCommitter(VIRTUAL_BASE_AUTHOR);
+      return inserter.insert(commit);
+    }
   }
 }

@@ -68,11 +68,6 @@ public final class TreeEditor {
     openParent(rawPath).put(rawPath.substring(rawPath.lastIndexOf('/') + 1), file);
   }
 
-  /** Like {@link #putFile}, for a whole directory in which nothing has been edited yet. */
-  public void putDirectory(String rawPath, Entry directory) throws IOException {
-    openParent(rawPath).put(rawPath.substring(rawPath.lastIndexOf('/') + 1) + "/", directory);
-  }
-
   /**
    * Inserts the edited trees, without directories that became empty, and returns the root.
    *

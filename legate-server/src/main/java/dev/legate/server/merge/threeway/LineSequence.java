@@ -1,0 +1,110 @@
+package dev.legate.server.merge.threeway;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** One text of a {@link LineDiff}: an ID for each line, and which lines the other text lacks. */
+final class LineSequence {
+  /** Equal lines of both texts have the same ID. */
+  final int[] ids;
+
+  private final boolean[] changed;
+
+  LineSequence(List<String> lines, Map<String, Integer> idsByLine) {
+    ids =
+        lines.stream()
+            .mapToInt(line -> idsByLine.computeIfAbsent(line, _ -> idsByLine.size()))
+            .toArray();
+    changed = new boolean[ids.length];
+  }
+
+  void markChanged(int start, int end) {
+    Arrays.fill(changed, start, end, true);
+  }
+
+  /** Returns the index of the first unchanged line from {@code index} on, or the line count. */
+  int skipChanged(int index) {
+    int end = index;
+    while (end < ids.length && changed[end]) {
+      end++;
+    }
+    return end;
+  }
+
+  /**
+   * A run of changed lines can shift where the lines around it repeat. This moves each to the last
+   * position at which it faces a change of {@code other}, or else to its last position.
+   */
+  void normalizeRuns(LineSequence other, MergeBudget budget) {
+    boolean[] otherGaps = other.findChangedGaps();
+    for (Run run = new Run(); run.start < ids.length; run.advance()) {
+      if (run.end > run.start) {
+        int firstGap = run.absorbNeighbors(budget);
+        int facingGap = run.gap;
+        while (facingGap >= firstGap && !otherGaps[facingGap]) {
+          facingGap--;
+        }
+        while (facingGap >= firstGap && run.gap > facingGap) {
+          run.shiftUp();
+        }
+      }
+    }
+  }
+
+  /** Returns, for each count of unchanged lines, whether changed lines follow that many. */
+  private boolean[] findChangedGaps() {
+    boolean[] gaps = new boolean[ids.length + 1];
+    for (Run run = new Run(); run.start < ids.length; run.advance()) {
+      gaps[run.gap] = run.end > run.start;
+    }
+    return gaps;
+  }
+
+  /** The changed lines, possibly none, that follow the first {@code gap} unchanged ones. */
+  private final class Run {
+    int gap;
+    int start;
+    int end = skipChanged(0);
+
+    void advance() {
+      gap++;
+      start = end + 1;
+      end = skipChanged(start);
+    }
+
+    /** Joins all runs within reach, stops at the last position, and returns the first one's gap. */
+    int absorbNeighbors(MergeBudget budget) {
+      int firstGap;
+      int length;
+      do {
+        length = end - start;
+        while (start > 0 && ids[start - 1] == ids[end - 1]) {
+          shiftUp();
+        }
+        firstGap = gap;
+        while (end < ids.length && ids[start] == ids[end]) {
+          shiftDown();
+        }
+        budget.addSteps(gap - firstGap);
+      } while (length != end - start);
+      return firstGap;
+    }
+
+    void shiftUp() {
+      gap--;
+      changed[--start] = true;
+      changed[--end] = false;
+      while (start > 0 && changed[start - 1]) {
+        start--;
+      }
+    }
+
+    void shiftDown() {
+      gap++;
+      changed[start++] = false;
+      changed[end] = true;
+      end = skipChanged(end);
+    }
+  }
+}
