@@ -1,4 +1,4 @@
-@import static dev.legate.server.web.page.Formats.revealInvisibleCharacters
+@import dev.legate.server.diff.InvisibleCharacters
 @param int number
 @param String text
-<td class="number"><a href="#L${number}" tabindex="-1">${number}</a></td><td class="code" data-new="${number}">${revealInvisibleCharacters(text)}</td>
+<td class="number"><a href="#L${number}" tabindex="-1">${number}</a></td><td class="code" data-new="${number}">${InvisibleCharacters.revealAll(text)}</td>

@@ -40,6 +40,7 @@
   @template.review.commentBody(page, comment.getBody(), thread, own ? url : null)
   @if(thread != null && thread.hasSuggestion(comment.getBody()) && !thread.location().outdated() && Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE))
     @template.ui.form(page = page, action = url + "/apply", layout = "row", reload = true, requiredSite = context.owner(), content = @`
+      <input type="hidden" name="expected_body" value="${comment.getBody()}">
       <button class="button small">@template.ui.icon("commit") Apply suggestion</button>
       @template.ui.unreachable(page, context.owner(), "Applying it")
     `)

@@ -3,7 +3,6 @@ package dev.legate.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.server.review.TreeEditor;
 import java.io.IOException;
@@ -102,11 +101,16 @@ public final class ScratchRepository implements AutoCloseable {
         .environment()
         .putAll(
             Map.of(
-                "GIT_CONFIG_GLOBAL", "/dev/null",
-                "GIT_CONFIG_NOSYSTEM", "1",
-"LC_ALL", "C",
-                "GIT_COMMITTER_NAME", "Ben",
-                "GIT_COMMITTER_EMAIL", "ben@example.com"));
+                "GIT_CONFIG_GLOBAL",
+                "/dev/null",
+                "GIT_CONFIG_NOSYSTEM",
+                "1",
+                "LC_ALL",
+                "C",
+                "GIT_COMMITTER_NAME",
+                "Ben",
+                "GIT_COMMITTER_EMAIL",
+                "ben@example.com"));
     Process shell = builder.start();
     String output = new String(shell.getInputStream().readAllBytes(), ISO_8859_1);
     assertThat(shell.onExit().join().exitValue()).as(Files.readString(errors, ISO_8859_1)).isZero();

@@ -67,7 +67,7 @@ class TextFuzzTest {
             "| a | b |\n|---|:-:|\n| `c` | https://example.com |\n\n```suggestion\nline\n```\n")
         .fuzzText(input -> {
           var _ = CommentMarkup.listMentions(input);
-          var _ = CommentMarkup.listSuggestions(input);
+          var _ = Markdown.listSuggestions(input);
           var output = new StringOutput();
           Markdown.renderComment(input, "/a/b", List.of("old"))
               .writeTo(new OwaspHtmlTemplateOutput(output));

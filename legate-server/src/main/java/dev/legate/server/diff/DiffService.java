@@ -4,16 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jgit.diff.DiffEntry.ChangeType;
-import org.eclipse.jgit.diff.DiffFormatter;
 import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.lib.Config;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -113,21 +110,27 @@ public final class DiffService {
   /** Returns every path in which two trees differ. A null {@code oldTree} is the empty tree. */
   public static List<String> listChangedPaths(
       ObjectReader reader, @Nullable ObjectId oldTree, ObjectId newTree) throws IOException {
-    try (TreeWalk walk = new TreeWalk(reader)) {
-      if (oldTree == null) {
-        walk.addTree(new EmptyTreeIterator());
-      } else {
-        walk.addTree(oldTree);
-      }
-      walk.addTree(newTree);
-      walk.setRecursive(true);
-      walk.setFilter(TreeFilter.ANY_DIFF);
+    try (TreeWalk walk = walkChangedFiles(reader, oldTree, newTree)) {
       List<String> paths = new ArrayList<>();
       while (walk.next()) {
         paths.add(walk.getPathString());
       }
       return paths;
     }
+  }
+
+  static TreeWalk walkChangedFiles(
+      ObjectReader reader, @Nullable ObjectId oldTree, ObjectId newTree) throws IOException {
+    TreeWalk walk = new TreeWalk(reader);
+    if (oldTree == null) {
+      walk.addTree(new EmptyTreeIterator());
+    } else {
+      walk.addTree(oldTree);
+    }
+    walk.addTree(newTree);
+    walk.setRecursive(true);
+    walk.setFilter(TreeFilter.ANY_DIFF);
+    return walk;
   }
 
   /** Loads the lines of {@code file}, whose content must be {@link Content#TEXT}. */
@@ -141,18 +144,6 @@ public final class DiffService {
         new RawText(TreeDiffer.readContent(reader, change.oldId(), change.oldMode())),
         new RawText(TreeDiffer.readContent(reader, change.newId(), change.newMode())),
         file.edits());
-  }
-
-  /** Streams {@code range} to {@code output} in the format of {@code git diff}. */
-  public void writePatch(ObjectReader reader, CommitRange range, OutputStream output)
-      throws IOException {
-    try (DiffFormatter formatter = new DiffFormatter(output)) {
-      formatter.setReader(reader, new Config());
-      formatter.setDetectRenames(true);
-      formatter.setDiffAlgorithm(new BoundedDiff());
-      formatter.setBinaryFileThreshold(MAX_FILE_BYTES);
-      formatter.format(range.base(), range.head());
-    }
   }
 
   /**

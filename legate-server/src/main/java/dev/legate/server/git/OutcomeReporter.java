@@ -10,7 +10,9 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.federation.Federation;
 import dev.legate.server.review.ReviewUploads;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Enters the outcome of each submitted update in a push's report. */
 final class OutcomeReporter implements PushOperation.Listener {
@@ -19,15 +21,16 @@ final class OutcomeReporter implements PushOperation.Listener {
 
   private final IncomingPush push;
   private final PushReport report;
-  private final ProjectView view;
+  private final PushAlternatives alternatives;
   private final Federation federation;
   private final PushMessages messages;
 
-  OutcomeReporter(IncomingPush push, ProjectView view, Federation federation) {
+  OutcomeReporter(
+      IncomingPush push, ProjectView view, Supplier<ObjectReader> readers, Federation federation) {
     this.push = push;
-    this.view = view;
     this.federation = federation;
     report = push.report();
+    alternatives = new PushAlternatives(push, view, readers, federation.site());
     messages = new PushMessages(federation);
   }
 
@@ -64,7 +67,7 @@ final class OutcomeReporter implements PushOperation.Listener {
   @Override
   public void onRefused(RefUpdate update, Refusal refusal) {
     report.reject(update.getName(), refusal.getMessage());
-    report.addParagraph(messages.suggestAlternative(view, update, refusal));
+    report.addParagraph(alternatives.suggestAlternative(update, refusal));
   }
 
   @Override

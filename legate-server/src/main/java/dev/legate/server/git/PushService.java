@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -162,9 +163,10 @@ public final class PushService {
     PushRequest request = push.request();
     List<ObjectId> tips = request.listTips();
     try (Quarantine quarantine = tips.isEmpty() ? null : project.objects().ingest(pack, tips)) {
+      Supplier<ObjectReader> readers =
+          quarantine == null ? project.objects()::newReader : quarantine::newReader;
       List<RefUpdate> updates;
-      try (ObjectReader reader =
-          quarantine == null ? project.objects().newReader() : quarantine.newReader()) {
+      try (ObjectReader reader = readers.get()) {
         updates = new UpdateChecker(push, project.view(), uploads).checkAll(reader);
       }
       if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
@@ -177,7 +179,7 @@ public final class PushService {
       admission.getCurrentTask().beginWrite();
       // No HTTP proxy repeats a request once its response has begun.
       output.flush();
-      var reporter = new OutcomeReporter(push, project.view(), federation);
+      var reporter = new OutcomeReporter(push, project.view(), readers, federation);
       new PushOperation(federation::execute, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);
     }

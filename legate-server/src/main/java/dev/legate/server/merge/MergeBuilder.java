@@ -1,19 +1,20 @@
 package dev.legate.server.merge;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
+import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.review.RawCommit;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -83,8 +84,13 @@ final class MergeBuilder implements AutoCloseable {
       case MERGE -> {
         ObjectId mergedId =
             hasUnreviewedParent() ? copyCommit(head, treeId, target, committer) : head;
-        String message = MergeMessages.formatMerge(review, options);
-        yield insertCommit(treeId, List.of(target, mergedId), committer, committer, message);
+        CommitBuilder commit = new CommitBuilder();
+        commit.setTreeId(treeId);
+        commit.setParentIds(target, mergedId);
+        commit.setAuthor(committer);
+        commit.setCommitter(committer);
+        commit.setMessage(MergeMessages.formatMerge(review, options));
+        yield inserter.insert(commit);
       }
       case SQUASH -> squashCommits(treeId, options, committer);
       case REBASE -> rebaseCommits(treeId, committer);
@@ -122,10 +128,13 @@ final class MergeBuilder implements AutoCloseable {
 
   private ObjectId squashCommits(ObjectId treeId, MergeOptions options, PersonIdent committer)
       throws IOException {
-    List<PersonIdent> authors =
-        listCommits().stream().map(commit -> getAuthor(commit, committer)).toList();
-    String message = MergeMessages.formatSquash(review, options, head.getFullMessage(), authors);
-    return insertCommit(treeId, List.of(target), authors.getFirst(), committer, message);
+    List<RevCommit> commits = listCommits();
+    RawCommit first = new RawCommit(commits.getFirst());
+    return inserter.insert(
+        Constants.OBJ_COMMIT,
+        MergeMessages.formatSquash(review, options, commits.stream().map(CommitInfo::from).toList())
+            .map(message -> first.formatWithMessage(treeId, target, committer, message))
+            .orElseGet(() -> first.formatCopy(treeId, List.of(target), committer)));
   }
 
   private ObjectId rebaseCommits(ObjectId treeId, PersonIdent committer)
@@ -141,7 +150,7 @@ final class MergeBuilder implements AutoCloseable {
       tip = walk.parseCommit(replayCommit(commit, tip, committer));
     }
     // A rebase drops merge commits, and with them whatever their authors changed in them.
-    if (!tip.getTree().equals(treeId)) {
+    if (!tip.equals(head) && !tip.getTree().equals(treeId)) {
       throw new MergeConflictException(
           "rebasing would not give the reviewed content; use the merge or squash method",
           List.of());
@@ -174,31 +183,9 @@ final class MergeBuilder implements AutoCloseable {
       throws IOException {
     List<ObjectId> parentIds = new ArrayList<>(List.of(commit.getParents()));
     parentIds.set(0, parentId);
-    return insertCommit(
-        treeId,
-        parentIds.stream().distinct().toList(),
-        getAuthor(commit, committer),
-        committer,
-        commit.getFullMessage());
-  }
-
-  private ObjectId insertCommit(
-      ObjectId treeId,
-      List<ObjectId> parentIds,
-      PersonIdent author,
-      PersonIdent committer,
-      String message)
-      throws IOException {
-    CommitBuilder commit = new CommitBuilder();
-    commit.setTreeId(treeId);
-    commit.setParentIds(parentIds);
-    commit.setAuthor(author);
-    commit.setCommitter(committer);
-    commit.setMessage(message);
-    return inserter.insert(commit);
-  }
-
-  private static PersonIdent getAuthor(RevCommit commit, PersonIdent fallback) {
-    return requireNonNullElse(commit.getAuthorIdent(), fallback);
+    return inserter.insert(
+        Constants.OBJ_COMMIT,
+        new RawCommit(commit)
+            .formatCopy(treeId, parentIds.stream().distinct().toList(), committer));
   }
 }

@@ -3,10 +3,12 @@ package dev.legate.server.merge;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.Reviews;
-import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.review.RawCommit;
+import dev.legate.server.review.Trailers;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.PersonIdent;
+import java.util.Optional;
 
 /** The messages of the commits that a merge creates. */
 final class MergeMessages {
@@ -17,23 +19,33 @@ final class MergeMessages {
     return applyOptions(options, "Merge review #" + review.getNumber() + source, review.getTitle());
   }
 
-  /** The first of {@code authors} is the author of the new commit; the others become trailers. */
-  static String formatSquash(
-      Review review, MergeOptions options, String headMessage, List<PersonIdent> authors) {
-    if (Reviews.isSingleCommit(review)) {
-      String subject = headMessage.lines().findFirst().orElse("");
-      return applyOptions(options, subject, headMessage.substring(subject.length()));
+  /**
+   * Credits everyone whom {@code commits} credit, except the first one's author, who is the author
+   * of the new commit. Returns empty if the review's only commit keeps its message.
+   */
+  static Optional<String> formatSquash(
+      Review review, MergeOptions options, List<CommitInfo> commits) {
+    CommitInfo first = commits.getFirst();
+    String message;
+    if (!Reviews.isSingleCommit(review)) {
+      String title = "%s (#%d)".formatted(review.getTitle(), review.getNumber());
+      message = applyOptions(options, title, review.getDescription().replace("\0", ""));
+    } else if (options.getCommitTitle().isBlank() && options.getCommitMessage().isBlank()) {
+      return Optional.empty();
+    } else {
+      message =
+          applyOptions(
+              options, first.subject(), first.message().substring(first.subject().length()));
     }
-    String trailers =
-        authors.stream()
-            .map(ReviewUsers::formatCoAuthorTrailer)
-            .distinct()
-            .skip(1)
-            .collect(Collectors.joining("\n"));
-    return applyOptions(
-        options,
-        "%s (#%d)".formatted(review.getTitle(), review.getNumber()),
-        review.getDescription().replace("\0", "").strip() + "\n\n" + trailers);
+    List<String> trailers = new ArrayList<>();
+    commits.forEach(commit -> trailers.addAll(Trailers.listAttributions(commit.message())));
+    commits.forEach(commit -> trailers.add(formatCoAuthor(commit)));
+    trailers.removeIf(formatCoAuthor(first)::equalsIgnoreCase);
+    return Optional.of(Trailers.appendMissing(message, trailers));
+  }
+
+  private static String formatCoAuthor(CommitInfo commit) {
+    return Trailers.formatCoAuthor(commit.author().name(), commit.author().email());
   }
 
   private static String applyOptions(
@@ -41,6 +53,7 @@ final class MergeMessages {
     String title = options.getCommitTitle().isBlank() ? defaultTitle : options.getCommitTitle();
     String body = options.getCommitMessage().isBlank() ? defaultBody : options.getCommitMessage();
     // Browsers submit text areas with CRLF.
-    return (title.strip() + "\n\n" + body.strip()).replace("\r\n", "\n").strip() + "\n";
+    return (title.strip() + "\n\n" + RawCommit.trimBlankLines(body)).replace("\r\n", "\n").strip()
+        + "\n";
   }
 }

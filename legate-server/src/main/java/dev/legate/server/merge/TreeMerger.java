@@ -78,8 +78,9 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
 
     ThreeWayMerge.Result mergeTrees(ObjectId base, ObjectId ours, ObjectId theirs, int depth)
         throws IOException, MergeConflictException {
-      try {
-        return new ThreeWayMerge(reader, inserter, readTreeId(target), depth)
+      // Closing the reader releases the merge's memory.
+      try (ObjectReader mergeReader = inserter.newReader()) {
+        return new ThreeWayMerge(mergeReader, inserter, readTreeId(target), depth)
             .mergeTrees(readTreeId(base), readTreeId(ours), readTreeId(theirs));
       } catch (MergeLimitException e) {
         throw createLimitError(String.valueOf(e.getMessage()));

@@ -5,6 +5,7 @@ import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.REVIEW;
 import static dev.legate.server.pulls.PullRequests.WRITER;
 import static dev.legate.server.pulls.PullRequests.getNumber;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
@@ -23,12 +24,16 @@ import dev.legate.server.merge.MergeService;
 import dev.legate.server.review.ReviewServices;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Legate's own endpoints for one review. */
 public final class ReviewRoutes {
-  private record SuggestionsInput(@Nullable List<Long> commentIds, @Nullable String message) {}
+  private record SuggestionsInput(
+      @Nullable List<Long> commentIds,
+      @Nullable Map<Long, String> expectedBodies,
+      @Nullable String message) {}
 
   private final ReviewServices services;
   private final MergeService merges;
@@ -172,6 +177,7 @@ public final class ReviewRoutes {
             request.access(),
             getNumber(request),
             commentIds,
+            requireNonNullElse(input.expectedBodies(), Map.of()),
             nullToEmpty(input.message()),
             request.requestId());
     renderers.respondAfterWrite(request, 200, context -> renderDetail(request, context));

@@ -67,6 +67,8 @@ final class CommitRoutes {
     CommitInfo commit = request.resolveCommit(request.context().pathParam("ref"));
     if (request.acceptsMediaType("sha")) {
       request.context().http().contentType("text/plain").result(commit.id().name());
+    } else if (request.acceptsMediaType("patch")) {
+      respondWithMailbox(request, List.of(commit.id()));
     } else {
       respondWithDiff(
           request,
@@ -97,6 +99,15 @@ final class CommitRoutes {
     ObjectId mergeBase = comparison.mergeBase();
     if (mergeBase == null) {
       throw HttpError.notFound("No common ancestor in " + range);
+    }
+    if (request.acceptsMediaType("patch")) {
+      List<CommitInfo> allCommits =
+          request
+              .browser()
+              .compareCommits(request.repository(), base.id(), head.id(), ahead -> ahead)
+              .commits();
+      respondWithMailbox(request, allCommits.stream().map(CommitInfo::id).toList());
+      return;
     }
     String path = "/compare/" + CommitJson.escapePath(range);
     ObjectNode json =
@@ -141,12 +152,18 @@ final class CommitRoutes {
     return comparison;
   }
 
+  private static void respondWithMailbox(RepositoryRequest request, List<ObjectId> commitIds)
+      throws IOException {
+    try (ObjectReader reader = request.repository().newObjectReader()) {
+      PatchResponses.respondWithMailbox(request.context(), reader, commitIds);
+    }
+  }
+
   private void respondWithDiff(RepositoryRequest request, ObjectNode json, CommitRange range)
       throws IOException {
     try (ObjectReader reader = request.repository().newObjectReader()) {
-      if (request.acceptsMediaType("diff") || request.acceptsMediaType("patch")) {
-        request.context().http().contentType("text/plain; charset=utf-8");
-        diffs.writePatch(reader, range, request.context().openResponse());
+      if (request.acceptsMediaType("diff")) {
+        PatchResponses.respondWithDiff(request.context(), reader, range);
         return;
       }
       TreeDiff diff = diffs.diffCommits(reader, range);

@@ -101,10 +101,6 @@ public final class ReviewUsers {
         ZoneOffset.UTC);
   }
 
-  public static String formatCoAuthorTrailer(PersonIdent author) {
-    return "Co-authored-by: %s <%s>".formatted(author.getName(), author.getEmailAddress());
-  }
-
   private Optional<ReviewUser> findReader(CatalogView view, Project project, String name) {
     String bareName = name.startsWith("@") ? name.substring(1) : name;
     return (bareName.contains("@") ? view.findUserByEmail(bareName) : view.findUser(bareName))

@@ -1,7 +1,5 @@
 package dev.legate.server.review;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AdvanceHead;
@@ -16,6 +14,7 @@ import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.web.markdown.Markdown;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,12 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.treewalk.TreeWalk;
@@ -49,16 +48,26 @@ public final class SuggestionService {
    * Applies the suggestions of {@code commentIds} in one commit and resolves their threads. A
    * review of one commit gets that commit amended instead.
    *
+   * @param expectedBodies the comments as the caller read them, by ID, for those that it has read
    * @param message the commit message; blank selects a default
    */
   @CanIgnoreReturnValue
   public Review applySuggestions(
-      ProjectAccess access, int number, List<Long> commentIds, String message, String requestId) {
+      ProjectAccess access,
+      int number,
+      List<Long> commentIds,
+      Map<Long, String> expectedBodies,
+      String message,
+      String requestId) {
     access.require(Permission.WRITE);
     if (commentIds.isEmpty()) {
       throw new RefusedException(Code.INVALID, "comment_ids must name at least one suggestion");
     }
     ReviewLimits.checkCount("suggestions", commentIds.size(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
+    if (!commentIds.containsAll(expectedBodies.keySet())) {
+      throw new RefusedException(
+          Code.INVALID, "expected_bodies has a key that is not in comment_ids");
+    }
     ReviewLimits.checkCommitMessage(message);
     store.read(
         access.projectId(),
@@ -73,6 +82,7 @@ public final class SuggestionService {
                   .distinct()
                   .map(id -> snapshot.reviews().getThreadMember(number, id))
                   .toList();
+          comments.forEach(comment -> requireSameSuggestion(comment, expectedBodies));
           try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
             ObjectId commitId =
                 createCommit(snapshot, quarantine.inserter(), access, review, comments, message);
@@ -91,6 +101,18 @@ public final class SuggestionService {
           }
         });
     return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
+  }
+
+  private static void requireSameSuggestion(Comment comment, Map<Long, String> expectedBodies) {
+    String expectedBody = expectedBodies.get(comment.getId());
+    if (expectedBody != null
+        && !Markdown.listSuggestions(expectedBody)
+            .equals(Markdown.listSuggestions(comment.getBody()))) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the suggestion in comment %d was edited after you read it; read it again"
+              .formatted(comment.getId()));
+    }
   }
 
   private ObjectId createCommit(
@@ -119,18 +141,18 @@ public final class SuggestionService {
       throw new RefusedException(Code.INVALID, "the suggestions change nothing");
     }
 
+    PersonIdent committer = users.createIdentity(access.principal().id());
+    if (Reviews.isSingleCommit(review)) {
+      return inserter.insert(
+          Constants.OBJ_COMMIT,
+          new RawCommit(head).formatCopy(treeId, List.of(head.getParents()), committer));
+    }
     CommitBuilder commit = new CommitBuilder();
     commit.setTreeId(treeId);
-    commit.setCommitter(users.createIdentity(access.principal().id()));
-    if (Reviews.isSingleCommit(review)) {
-      commit.setParentIds(head.getParents());
-      commit.setAuthor(requireNonNullElse(head.getAuthorIdent(), commit.getCommitter()));
-      commit.setMessage(head.getFullMessage());
-    } else {
-      commit.setParentId(head);
-      commit.setAuthor(commit.getCommitter());
-      commit.setMessage(formatMessage(access, review, comments, message));
-    }
+    commit.setParentId(head);
+    commit.setAuthor(committer);
+    commit.setCommitter(committer);
+    commit.setMessage(formatMessage(access, review, comments, message));
     return inserter.insert(commit);
   }
 
@@ -161,7 +183,7 @@ public final class SuggestionService {
       ReviewSnapshot snapshot, Review review, List<Comment> comments) throws IOException {
     Map<String, List<LineReplacement>> byPath = new TreeMap<>();
     for (Comment comment : comments) {
-      List<List<String>> suggestions = CommentMarkup.listSuggestions(comment.getBody());
+      List<List<String>> suggestions = Markdown.listSuggestions(comment.getBody());
       CommentAnchor anchor = comment.getAnchor();
       if (suggestions.size() != 1
           || anchor.getSide() == CommentAnchor.Side.OLD
@@ -188,18 +210,18 @@ public final class SuggestionService {
 
   private String formatMessage(
       ProjectAccess access, Review review, List<Comment> comments, String message) {
-    String trailers =
+    List<String> trailers =
         comments.stream()
             .map(comment -> comment.getAuthor().getId())
             .distinct()
             .filter(userId -> userId != access.principal().id())
             .map(users::createIdentity)
-            .map(ReviewUsers::formatCoAuthorTrailer)
-            .collect(Collectors.joining("\n"));
+            .map(author -> Trailers.formatCoAuthor(author.getName(), author.getEmailAddress()))
+            .toList();
     String subject =
         message.isBlank()
             ? "Apply suggestions from review #" + review.getNumber()
             : message.strip();
-    return (subject + "\n\n" + trailers).strip() + "\n";
+    return Trailers.appendMissing(subject, trailers);
   }
 }

@@ -96,8 +96,8 @@ class TreeMergerTest {
 
   @Test
   void refusesToSkipRenameDetection() {
-    assertThatThrownBy(() ->
-            mergeFiles(createManyFiles(7001, "old"), createManyFiles(7001, "new"), Map.of()))
+    assertThatThrownBy(
+            () -> mergeFiles(createManyFiles(7001, "old"), createManyFiles(7001, "new"), Map.of()))
         .hasMessageContaining("7001 deleted and 7001 added files may be renames");
   }
 

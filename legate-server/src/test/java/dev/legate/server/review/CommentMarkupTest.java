@@ -2,6 +2,7 @@ package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.server.web.markdown.Markdown;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,9 +31,16 @@ class CommentMarkupTest {
   @Test
   void emptySuggestionDeletesAndLongerFenceNests() {
     assertThat(
-            CommentMarkup.listSuggestions(
-                "```suggestion\n```\n  ````suggestion\n  ```\n    x\n  ````"))
+            Markdown.listSuggestions("```suggestion\n```\n  ````suggestion\n  ```\n    x\n  ````"))
         .containsExactly(List.of(), List.of("```", "  x"));
+  }
+
+  @Test
+  void findsExactlyTheSuggestionsThatThePageShows() {
+    assertThat(
+            Markdown.listSuggestions(
+                "> ```suggestion\n> shown\n> ```\n\n<!--\n```suggestion\nother\n```\n-->"))
+        .containsExactly(List.of("shown"));
   }
 
   @Property
@@ -43,7 +51,7 @@ class CommentMarkupTest {
             .flatMap(List::stream)
             .collect(Collectors.joining(crlf ? "\r\n" : "\n"));
 
-    assertThat(CommentMarkup.listSuggestions(markdown)).containsExactly(lines);
+    assertThat(Markdown.listSuggestions(markdown)).containsExactly(lines);
     assertThat(CommentMarkup.listMentions(markdown)).isEmpty();
   }
 

@@ -35,6 +35,47 @@ class LineReplacementTest {
   }
 
   @Test
+  void writesAnEditedLineInTheEncodingOfTheFile() {
+    byte[] result =
+        LineReplacement.applyAll(
+            "café = 1\nb\n".getBytes(ISO_8859_1),
+            List.of(
+                new LineReplacement(1, 1, List.of("café = 2")),
+                new LineReplacement(2, 2, List.of("ü"))));
+
+    assertThat(result).isEqualTo("café = 2\nü\n".getBytes(ISO_8859_1));
+  }
+
+  @Test
+  void restoresTheControlCharactersThatThePageSpelledOut() {
+    assertThat(
+            applyToText(
+                "\033[1m\rred\n",
+                new LineReplacement(1, 1, List.of("<U+001B>[1m<U+000D>blue <U+0007>"))))
+        .isEqualTo("\033[1m\rblue <U+0007>\n");
+  }
+
+  @Test
+  void keepsTheBytesOfUnchangedLinesInTheRange() {
+    assertThat(
+            applyToText(
+                "\033 is <U+001B>\r\nb\n",
+                new LineReplacement(1, 2, List.of("<U+001B> is <U+001B>", "c"))))
+        .isEqualTo("\033 is <U+001B>\r\nc\n");
+  }
+
+  @Test
+  void refusesTextWhoseBytesWouldBeAGuess() {
+    assertThatThrownBy(
+            () -> applyToText("\033 is <U+001B>\n", new LineReplacement(1, 1, List.of("<U+001B>"))))
+        .hasMessageContaining("both as text and as a character");
+    assertThatThrownBy(() ->
+            LineReplacement.applyAll(
+                "é\n".getBytes(ISO_8859_1), List.of(new LineReplacement(1, 1, List.of("二")))))
+        .hasMessageContaining("outside Latin-1");
+  }
+
+  @Test
   void refusesOverlappingRanges() {
     assertThatThrownBy(() ->
             applyToText(

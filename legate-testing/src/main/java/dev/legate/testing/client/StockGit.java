@@ -2,6 +2,7 @@ package dev.legate.testing.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,8 +86,16 @@ public final class StockGit {
 
   /** Runs a Git command that may fail. */
   public ProcessResult tryRun(String... arguments) {
-    ProcessBuilder builder = new ProcessBuilder("git").directory(directory.toFile());
-    builder.command().addAll(List.of(arguments));
+    return runProgram(Lists.asList("git", arguments));
+  }
+
+  /** Runs a line as if it were pasted into a shell. It must succeed. */
+  public ProcessResult runInShell(String commandLine) {
+    return runProgram(List.of("sh", "-c", commandLine)).requireSuccess();
+  }
+
+  private ProcessResult runProgram(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("GIT_"));
     builder.environment().putAll(environment);
     return ProcessResult.run(builder, timeout);

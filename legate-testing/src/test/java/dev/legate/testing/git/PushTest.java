@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,27 +145,6 @@ class PushTest {
   }
 
   @Test
-  void suggestsCommandsThatWorkDuringACut() {
-    git.run("push", primaryUrl, "HEAD:refs/heads/frankfurt/login");
-    cluster.awaitConvergence();
-    cluster.cutLinkAndAwaitDetection();
-    String commitId = git.commitFile("a", "1", "First");
-
-    ProcessResult branchPush =
-        runSuggestedPush(git.tryRun("push", "origin", "HEAD:frankfurt/login"));
-    ProcessResult reviewPush = runSuggestedPush(git.tryRun("push", "origin", "main"));
-
-    assertThat(branchPush.stderr())
-        .contains("saved in bangalore and waiting for the link to frankfurt");
-    assertThat(reviewPush.stderr())
-        .containsPattern("remote: .*/" + project.fullName() + "/pull/\\d+");
-    cluster.healLink();
-    assertThat(listConvergedRefs())
-        .containsEntry("refs/heads/bangalore/frankfurt/login", commitId)
-        .containsEntry("refs/heads/main", rootId);
-  }
-
-  @Test
   void refusesUsersWithoutWritePermission() {
     TestUser reader = cluster.createUser("reader");
     String readerUrl = cluster.primary().node(0).remoteUrl(reader, project);
@@ -186,18 +164,6 @@ class PushTest {
         .put(project.apiPath("/collaborators/" + reader.login()), Map.of("permission", "pull"));
     assertThat(git.tryRun("push", readerUrl, "HEAD:x").stderr())
         .containsIgnoringCase("needs write permission");
-  }
-
-  private ProcessResult runSuggestedPush(ProcessResult refusedPush) {
-    assertThat(refusedPush.stderr()).contains("remote rejected", "frankfurt", "git push origin");
-    String refspec =
-        Pattern.compile("git push origin (\\S+)")
-            .matcher(refusedPush.stderr())
-            .results()
-            .findFirst()
-            .orElseThrow()
-            .group(1);
-    return git.run("push", "origin", refspec);
   }
 
   private Map<String, String> listConvergedRefs() {

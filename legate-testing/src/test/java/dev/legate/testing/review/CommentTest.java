@@ -10,8 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestNode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -153,26 +151,5 @@ class CommentTest {
     assertThat(listValues(fixture.getReview(number, "/threads"), "/resolved"))
         .containsExactly("true", "true");
     assertRefused(asha.send("POST", path, Map.of("comment_ids", List.of(first))), 409, "outdated");
-  }
-
-  @Test
-  void diffAndPatchApplyWithStockGit() throws IOException {
-    String reviewedTree = fixture.git.resolveRevision("HEAD^{tree}");
-    String diff =
-        ben.send(
-                "GET",
-                fixture.formatPullPath(number, ""),
-                null,
-                Map.of("Accept", "application/vnd.github.v3.diff"))
-            .body();
-    Path mailbox = fixture.git.directory().resolve(".git/review.patch");
-    Files.writeString(
-        mailbox, ben.send("GET", fixture.formatPullPath(number, "/patch"), null).body());
-
-    fixture.git.run("switch", "main");
-    fixture.git.run("am", mailbox.toString());
-
-    assertThat(diff).startsWith("diff --git a/app.txt b/app.txt").contains("+changed");
-    assertThat(fixture.git.resolveRevision("HEAD^{tree}")).isEqualTo(reviewedTree);
   }
 }

@@ -8,9 +8,11 @@ import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.findLineNumber;
 import static dev.legate.testing.web.Chromium.followLink;
 import static dev.legate.testing.web.Chromium.submitForm;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import com.microsoft.playwright.Page;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
@@ -18,8 +20,10 @@ import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.assertj.core.api.Assertions;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +72,37 @@ class ReviewPageTest {
     assertThat(author.locator(".thread > summary")).containsText("resolved");
     followLink(author, "compare with revision 1");
     assertThat(author.locator(".code.added")).hasText("int merged = 7;");
+  }
+
+  @Test
+  void appliesOnlyTheShownSuggestionAndKeepsOtherBytes() {
+    git.commitFile("Fields.java", "café \033[1m = 1;\n".getBytes(ISO_8859_1), "Use Latin-1");
+    int number = fixture.pushReview(fixture.cluster().replica(), "bangalore/latin");
+    String path = fixture.getPath("/pull/" + number);
+    Page reviewer = openPage(fixture.reviewer(), path + "/files");
+    findLineNumber(reviewer, 1).click();
+    findButton(reviewer, "Suggest a change").click();
+    String original = findField(reviewer, "Write a comment").inputValue();
+    RestClient api = fixture.cluster().replica().api(fixture.reviewer());
+    long commentId =
+        api.post(
+                fixture.project().apiPath("/pulls/" + number + "/comments"),
+                Map.of("path", "Fields.java", "line", 1, "body", original.replace("= 1", "= 2")))
+            .path("id")
+            .asLong();
+    Page author = openPage(fixture.author(), path);
+    api.patch(
+        fixture.project().apiPath("/pulls/comments/" + commentId),
+        Map.of("body", original.replace("= 1", "= 3")));
+
+    findButton(author, "Apply suggestion").click();
+    assertThat(author.locator("[role=alert]")).containsText("was edited after you read it");
+    author.reload();
+    submitForm(author, "Apply suggestion");
+
+    git.run("pull", "--ff-only", "origin", "bangalore/latin");
+    Assertions.assertThat(git.directory().resolve("Fields.java"))
+        .hasBinaryContent("café \033[1m = 3;\n".getBytes(ISO_8859_1));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
@@ -27,6 +28,11 @@ record FileMerger(
     int depth) {
   private static final int MAX_TEXT_BYTES = 16 << 20;
   private static final int MAX_LINE_COUNT = 500_000;
+
+  // For all versions and the result together, by the size of the largest version.
+  private static final long HEAP_BYTES_PER_LINE = 300;
+  private static final long HEAP_BYTES_PER_BYTE = 7;
+
   private static final int DEFAULT_MARKER_LENGTH = 7;
   private static final int MAX_MARKER_LENGTH = 1000;
 
@@ -112,11 +118,15 @@ record FileMerger(
     }
     byte[] content = reader.open(file.id()).getCachedBytes(MAX_TEXT_BYTES);
     budget.addSteps(4L * content.length);
+    long lineCount =
+        IntStream.range(0, content.length).filter(index -> content[index] == '\n').count();
+    if (lineCount > MAX_LINE_COUNT) {
+      throw new MergeLimitException("the file has over %d lines".formatted(MAX_LINE_COUNT));
+    }
+    budget.noteTransientBytes(
+        HEAP_BYTES_PER_LINE * lineCount + HEAP_BYTES_PER_BYTE * content.length);
     List<String> lines = new ArrayList<>();
     for (int start = 0; start < content.length; start += lines.getLast().length()) {
-      if (lines.size() == MAX_LINE_COUNT) {
-        throw new MergeLimitException("the file has over %d lines".formatted(MAX_LINE_COUNT));
-      }
       int end = RawParseUtils.nextLF(content, start);
       lines.add(new String(content, start, end - start, ISO_8859_1));
     }

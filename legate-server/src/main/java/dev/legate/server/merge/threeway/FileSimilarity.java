@@ -144,8 +144,8 @@ final class FileSimilarity {
         extendSpan('\r');
       }
       endSpan();
-      return bytesByHash.entrySet().stream()
-          .mapToLong(entry -> ((long) entry.getElement() << 32) | entry.getCount())
+      return bytesByHash.elementSet().stream()
+          .mapToLong(hash -> ((long) hash << 32) | bytesByHash.count(hash))
           .sorted()
           .toArray();
     }

@@ -90,7 +90,8 @@ final class LineDiff {
     int newIndex = region.getBeginB();
     while (newIndex < region.getEndB()) {
       int id = newText.ids[newIndex];
-      int oldIndex = occurrenceCounts[id] > best.occurrenceCount() ? NO_INDEX : firstOccurrences[id];
+      int oldIndex =
+          occurrenceCounts[id] > best.occurrenceCount() ? NO_INDEX : firstOccurrences[id];
       int scannedOldEnd = 0;
       int scannedNewEnd = newIndex + 1;
       for (; oldIndex != NO_INDEX; oldIndex = nextOccurrences[oldIndex]) {

@@ -117,7 +117,8 @@ final class MyersDiff {
         int diagonal = startDiagonal + offset;
         if (isInRegion(diagonal)) {
           int oldIndex = applyBestEdit(diagonal);
-          oldIndex += direction * countCommonLines(region, oldIndex, oldIndex - diagonal, direction);
+          oldIndex +=
+              direction * countCommonLines(region, oldIndex, oldIndex - diagonal, direction);
           oldIndexes[toSlot(diagonal)] = oldIndex;
           if (opposite.hasReached(diagonal)
               && direction * (oldIndex - opposite.getOldIndex(diagonal)) >= 0) {

@@ -91,7 +91,9 @@ final class RenameDetector {
     }
   }
 
-  /** A name that several files have is looked up where the identical files of its directory went. */
+  /**
+   * A name that several files have is looked up where the identical files of its directory went.
+   */
   private void matchFilesByName() throws IOException {
     Map<MergePath, MergePath> directoryGuesses = directories.guessDestinations();
     ListMultimap<String, MergePath> sourcesByName =

@@ -6,8 +6,6 @@ import dev.legate.server.merge.threeway.RenameDetector.Renames;
 import dev.legate.server.review.TreeEditor;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,7 +24,7 @@ public final class ThreeWayMerge {
 
   private final ObjectReader reader;
   private final ObjectInserter inserter;
-  private final MergeBudget budget = new MergeBudget();
+  private final MergeBudget budget;
   private final Set<String> conflictingPaths = new TreeSet<>();
   private final Attributes attributes;
   private final FileResolver files;
@@ -41,6 +39,7 @@ public final class ThreeWayMerge {
       ObjectReader reader, ObjectInserter inserter, ObjectId attributesTree, int depth) {
     this.reader = reader;
     this.inserter = inserter;
+    this.budget = new MergeBudget(reader);
     this.attributes = new Attributes(reader, attributesTree, budget);
     this.files =
         new FileResolver(

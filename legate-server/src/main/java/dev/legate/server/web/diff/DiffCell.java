@@ -4,7 +4,7 @@ import dev.legate.server.diff.DiffLine;
 import dev.legate.server.diff.DiffLine.Kind;
 import dev.legate.server.diff.DiffLine.Span;
 import dev.legate.server.diff.DiffLine.Terminator;
-import dev.legate.server.web.page.Formats;
+import dev.legate.server.diff.InvisibleCharacters;
 import gg.jte.Content;
 import gg.jte.TemplateOutput;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +55,6 @@ public record DiffCell(DiffLine line, boolean nearLfLine) implements Content {
   }
 
   private void writeText(TemplateOutput output, int start, int end) {
-    output.writeUserContent(Formats.revealInvisibleCharacters(line.text().substring(start, end)));
+    output.writeUserContent(InvisibleCharacters.revealAll(line.text().substring(start, end)));
   }
 }

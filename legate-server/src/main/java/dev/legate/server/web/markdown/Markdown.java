@@ -1,8 +1,10 @@
 package dev.legate.server.web.markdown;
 
+import com.google.common.base.Ascii;
 import gg.jte.html.HtmlContent;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.commonmark.Extension;
 import org.commonmark.ext.autolink.AutolinkExtension;
@@ -10,6 +12,8 @@ import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
 import org.commonmark.ext.gfm.tables.TablesExtension;
 import org.commonmark.ext.heading.anchor.HeadingAnchorExtension;
 import org.commonmark.ext.task.list.items.TaskListItemsExtension;
+import org.commonmark.node.AbstractVisitor;
+import org.commonmark.node.FencedCodeBlock;
 import org.commonmark.node.Node;
 import org.commonmark.node.Visitor;
 import org.commonmark.parser.Parser;
@@ -81,17 +85,34 @@ public final class Markdown {
             HtmlRenderer.builder().extensions(List.of(anchors)));
   }
 
+  /** Returns the lines of each suggestion that {@link #renderComment} shows. */
+  public static List<List<String>> listSuggestions(String source) {
+    if (!Ascii.toLowerCase(source).contains(SuggestionRenderer.LANGUAGE)) {
+      return List.of();
+    }
+    List<List<String>> suggestions = new ArrayList<>();
+    Visitor collector =
+        new AbstractVisitor() {
+          @Override
+          public void visit(FencedCodeBlock block) {
+            if (SuggestionRenderer.isSuggestion(block)) {
+              suggestions.add(block.getLiteral().lines().toList());
+            }
+          }
+        };
+    try {
+      new Markdown(source, new RenderBudget(source.length(), TIMEOUT))
+          .parseSource()
+          .accept(collector);
+      return suggestions;
+    } catch (RenderBudget.ExceededException | IllegalArgumentException _) {
+      return List.of();
+    }
+  }
+
   HtmlContent render(List<Visitor> rewriters, HtmlRenderer.Builder renderer) {
     try {
-      budget.chargeSource(source);
-      Node document =
-          Parser.builder()
-              .extensions(List.of(budget))
-              .extensions(EXTENSIONS)
-              .maxOpenBlockParsers(MAX_NESTING_DEPTH)
-              .maxInlineNesting(MAX_NESTING_DEPTH)
-              .build()
-              .parse(source);
+      Node document = parseSource();
       rewriters.forEach(document::accept);
       String html = renderHtml(document, renderer);
       return output -> output.writeContent(html);
@@ -106,6 +127,17 @@ public final class Markdown {
         output.writeContent("</pre>");
       };
     }
+  }
+
+  private Node parseSource() {
+    budget.chargeSource(source);
+    return Parser.builder()
+        .extensions(List.of(budget))
+        .extensions(EXTENSIONS)
+        .maxOpenBlockParsers(MAX_NESTING_DEPTH)
+        .maxInlineNesting(MAX_NESTING_DEPTH)
+        .build()
+        .parse(source);
   }
 
   private String renderHtml(Node document, HtmlRenderer.Builder builder) {

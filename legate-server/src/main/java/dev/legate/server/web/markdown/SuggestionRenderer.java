@@ -1,5 +1,6 @@
 package dev.legate.server.web.markdown;
 
+import dev.legate.server.diff.InvisibleCharacters;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,11 @@ import org.commonmark.renderer.html.HtmlWriter;
 /** Renders a {@code suggestion} code block as a diff against the commented lines. */
 record SuggestionRenderer(HtmlNodeRendererContext context, List<String> commentedLines)
     implements NodeRenderer {
+  static final String LANGUAGE = "suggestion";
+
+  static boolean isSuggestion(FencedCodeBlock block) {
+    return LANGUAGE.equalsIgnoreCase(block.getInfo());
+  }
 
   @Override
   public Set<Class<? extends Node>> getNodeTypes() {
@@ -22,7 +28,7 @@ record SuggestionRenderer(HtmlNodeRendererContext context, List<String> commente
   @Override
   public void render(Node node) {
     FencedCodeBlock block = (FencedCodeBlock) node;
-    if (!"suggestion".equals(block.getInfo())) {
+    if (!isSuggestion(block)) {
       new CoreHtmlNodeRenderer(context).render(block);
       return;
     }
@@ -37,7 +43,7 @@ record SuggestionRenderer(HtmlNodeRendererContext context, List<String> commente
   private void writeElement(String tagName, String text) {
     HtmlWriter writer = context.getWriter();
     writer.tag(tagName);
-    writer.text(text);
+    writer.text(InvisibleCharacters.revealAll(text));
     writer.tag("/" + tagName);
   }
 }

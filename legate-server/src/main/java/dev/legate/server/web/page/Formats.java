@@ -18,10 +18,6 @@ public final class Formats {
   private static final List<String> BYTE_UNITS = List.of("KiB", "MiB", "GiB", "TiB", "PiB", "EiB");
   private static final Pattern PLAIN_WORD = Pattern.compile("[a-z]+( |$)");
 
-  /** Control characters, and the marks that make source code display in a misleading order. */
-  private static final Pattern INVISIBLE_CHARACTER =
-      Pattern.compile("[\\x00-\\x08\\x0a-\\x1f\\x7f\\u202a-\\u202e\\u2066-\\u2069]");
-
   private Formats() {}
 
   public static String abbreviateId(String objectId) {
@@ -83,13 +79,6 @@ public final class Formats {
   /** Returns "changes requested" for the constant {@code CHANGES_REQUESTED}. */
   public static String formatConstant(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-  }
-
-  /** Replaces the characters that could hide what a line of code does with their code points. */
-  public static String revealInvisibleCharacters(String line) {
-    return INVISIBLE_CHARACTER
-        .matcher(line)
-        .replaceAll(match -> "<U+%04X>".formatted((int) match.group().charAt(0)));
   }
 
   /** Returns the value of an {@code aria-current} attribute, which null omits. */

@@ -20,6 +20,7 @@ import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Urls;
 import java.util.List;
+import java.util.Map;
 
 /** The forms that open, edit and merge reviews. */
 public final class ReviewActions {
@@ -106,10 +107,12 @@ public final class ReviewActions {
   }
 
   private void applySuggestion(RequestContext request) {
+    long commentId = request.pathParamAsLong("id");
     suggestions.applySuggestions(
         request.access(),
         getNumber(request),
-        List.of(request.pathParamAsLong("id")),
+        List.of(commentId),
+        Map.of(commentId, Form.fromBody(request).get("expected_body")),
         "",
         request.requestId());
   }

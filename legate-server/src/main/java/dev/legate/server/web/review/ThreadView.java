@@ -4,8 +4,8 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.server.diff.DiffLine;
-import dev.legate.server.review.CommentMarkup;
 import dev.legate.server.review.ThreadLocation;
+import dev.legate.server.web.markdown.Markdown;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -97,6 +97,6 @@ public record ThreadView(
   public boolean hasSuggestion(String body) {
     return anchor.getSide() == CommentAnchor.Side.NEW
         && anchor.getLine() > 0
-        && !CommentMarkup.listSuggestions(body).isEmpty();
+        && !Markdown.listSuggestions(body).isEmpty();
   }
 }

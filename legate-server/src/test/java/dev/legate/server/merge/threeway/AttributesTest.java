@@ -44,7 +44,10 @@ class AttributesTest {
                 .limit(100)
                 .collect(Collectors.joining());
         Attributes attributes =
-            new Attributes(repository.reader(), repository.insertTree(files), new MergeBudget());
+            new Attributes(
+                repository.reader(),
+                repository.insertTree(files),
+                new MergeBudget(repository.reader()));
 
         String output = repository.runScript("git check-attr --stdin -z merge", paths);
 
@@ -60,7 +63,8 @@ class AttributesTest {
 
   private static String createFile(SplittableRandom random) {
     return Stream.generate(() ->
-            joinRandom(random, LINE_STARTS, 1, "").replace("%s", joinRandom(random, PATTERN_PARTS, 3, ""))
+            joinRandom(random, LINE_STARTS, 1, "")
+                    .replace("%s", joinRandom(random, PATTERN_PARTS, 3, ""))
                 + joinRandom(random, ASSIGNMENTS, 2, ""))
         .limit(12)
         .collect(

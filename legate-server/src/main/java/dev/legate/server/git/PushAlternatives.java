@@ -1,0 +1,88 @@
+package dev.legate.server.git;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.ref.RefNames;
+import dev.legate.server.review.RevisionRanges;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+
+/**
+ * Tells a developer what to run instead of a refused push at {@code site}.
+ *
+ * @param readers opens readers that see the pushed objects
+ */
+record PushAlternatives(
+    IncomingPush push, ProjectView view, Supplier<ObjectReader> readers, String site) {
+  private static final String INDENT = "    ";
+
+  /** Returns a command that works in spite of {@code refusal}, or nothing if there is none. */
+  List<String> suggestAlternative(RefUpdate update, Refusal refusal) {
+    if (refusal.getCode() == Refusal.Code.MIXED_OWNERS) {
+      return List.of("Push without --atomic, or push the refs of each owner separately.");
+    }
+    if (!RefNames.isBranch(update.getName()) || update.getNewId().isEmpty()) {
+      return List.of();
+    }
+    String branch = RefNames.shortenBranch(update.getName());
+    RetryCommands commands = new RetryCommands(push, update.getNewId());
+    boolean isCreation = update.getOldId().isEmpty();
+    boolean disconnected = refusal.getCode() == Refusal.Code.SITE_DISCONNECTED;
+    if ((disconnected || refusal.getCode() == Refusal.Code.FORBIDDEN)
+        && view.isProtected(update.getName())
+        && !isCreation) {
+      return List.of(
+          "To open a review for %s instead, run:".formatted(branch),
+          INDENT + commands.formatPush(RefNames.UPLOAD_PREFIX + branch));
+    }
+    if (!disconnected) {
+      return List.of();
+    }
+    String newBranch = selectSiteBranch(branch, update);
+    return List.of(
+        (isCreation
+                ? "The name %s cannot be reserved while the link to %s is down."
+                : "The branch %s cannot be updated while the link to %s is down.")
+            .formatted(branch, refusal.getOwner()),
+        "To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site),
+        INDENT + commands.formatRenameAndPush(branch, newBranch));
+  }
+
+  /** Returns the same name on each try, unless that name holds other work. */
+  private String selectSiteBranch(String branch, RefUpdate update) {
+    String candidate = site + "/" + branch;
+    for (int number = 2; !isAvailable(RefNames.BRANCH_PREFIX + candidate, update); number++) {
+      candidate = "%s/%s-%d".formatted(site, branch.replace('/', '-'), number);
+    }
+    return candidate;
+  }
+
+  private boolean isAvailable(String refName, RefUpdate update) {
+    Optional<RefState> ref = view.refs().find(refName);
+    if (ref.isEmpty()) {
+      // No branch has a site's name, so a conflict cannot recur for every candidate.
+      return view.refs().findConflictingRef(refName).isEmpty();
+    }
+    boolean isOwn =
+        view.refs().listHistorySince(refName, ref.get().getUpdatedAtMillis()).stream()
+            .map(RefHistoryEntry::getUser)
+            .anyMatch(push.access().principal().login()::equals);
+    try (ObjectReader reader = readers.get()) {
+      return isOwn
+          && RevisionRanges.isAncestor(
+              reader,
+              ObjectId.fromString(ref.get().getObjectId()),
+              ObjectId.fromString(update.getNewId()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
