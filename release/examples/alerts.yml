@@ -102,6 +102,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A webhook receiver of {{ $labels.site }} keeps failing."
+      - alert: LegateConsumerFailing
+        expr: increase(legate_consumer_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.consumer }} failed on an item at {{ $labels.instance }}."
       - alert: LegateWriteAfterRevocation
         expr: increase(legate_audit_flagged_writes_total[1h]) > 0
         labels: {severity: warning}

@@ -25,8 +25,6 @@ public interface Federation {
   /** Returns the sites that are not retired, in the order of joining. */
   List<String> sites();
 
-  boolean hasRetiredSites();
-
   /** Returns the links of this site: to each replica at the primary, to the primary elsewhere. */
   List<PeerState> peers();
 

@@ -134,11 +134,6 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public boolean hasRetiredSites() {
-    return !site.topology().listRetiredSites().isEmpty();
-  }
-
-  @Override
   public List<PeerState> peers() {
     return site.topology().listPeers().stream().map(links::getState).toList();
   }
