@@ -104,7 +104,7 @@ paths:
   /rescue-notices:
     get:
       operationId: listRescueNotices
-      summary: List the caller's pushes that a retired site delivered to rescue refs
+      summary: List the caller's pushes that arrived from a retired site or during the deletion of their project
       tags: [Sites]
       x-access: authenticated
       responses:
@@ -121,6 +121,7 @@ paths:
                     site: {type: string}
                     ref: {type: string}
                     rescueRef: {type: string}
+                    projectDeleted: {type: boolean}
                     objectId: {type: string}
                     time: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}
@@ -1162,12 +1163,13 @@ paths:
   /audit-log:
     get:
       operationId: listInstallationAudit
-      summary: List changes to accounts, projects and permissions, newest first
+      summary: List changes to accounts, projects and permissions, or the flagged writes of all projects, newest first
       tags: [Audit]
       x-access: site_admin
       parameters:
         - $ref: "#/components/parameters/before"
         - $ref: "#/components/parameters/actor"
+        - $ref: "#/components/parameters/flagged"
         - $ref: "#/components/parameters/per_page"
       responses:
         "200":
@@ -1182,11 +1184,15 @@ paths:
       - $ref: "#/components/parameters/repo"
     get:
       operationId: listProjectAudit
-      summary: List pushes, merges and lease changes, newest first
+      summary: List pushes, review events and changes to settings, members and leases, newest first
       tags: [Audit]
       x-access: admin
       parameters:
         - $ref: "#/components/parameters/before"
+        - name: catalog_before
+          in: query
+          description: Comes from the `Link` header. With `before` alone, changes to settings and members are omitted.
+          schema: {type: integer}
         - $ref: "#/components/parameters/actor"
         - $ref: "#/components/parameters/flagged"
         - $ref: "#/components/parameters/per_page"
@@ -1592,6 +1598,8 @@ components:
         request_id: {type: string}
         final: {type: boolean}
         flags: {type: array, items: {type: string}}
+        project: {type: string, description: Only in the flagged writes of all projects.}
+        truncated: {type: boolean, description: The project's own log has more events of this write.}
         events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
     AuditEvent:
       type: object
