@@ -39,7 +39,8 @@
         </li>
       @endif
     @endif
-    @for(CommitStatus status : context.reviews().listLatestStatuses(Reviews.getHeadId(review)))
+    !{var statuses = context.listStatuses(Reviews.getHeadId(review));}
+    @for(CommitStatus status : statuses.items())
       !{Mark result = Mark.of(status);}
       <li>
         <span class="toned ${result.tone()}">@template.ui.icon(result.icon())</span>
@@ -50,6 +51,9 @@
         @endif
       </li>
     @endfor
+    @if(statuses.hasNext())
+      <li class="muted">The REST API lists the other statuses.</li>
+    @endif
     @if(!unresolved.isEmpty())
       <li><span class="muted">@template.ui.icon("comment")</span><a href="#thread-${unresolved.getFirst()}">${formatCount(unresolved.size(), "unresolved thread")}</a></li>
     @endif

@@ -19,7 +19,7 @@
         <div class="grow">
           <a class="title-link" href="${context.getFilesUrl(0, number)}">Revision ${number}</a>
           <a class="ref" href="${page.projectUrl()}/commit/${revision.getHeadId()}">${abbreviateId(revision.getHeadId())}</a>
-          @for(CommitStatus status : context.reviews().listLatestStatuses(revision.getHeadId()))
+          @for(CommitStatus status : context.listStatuses(revision.getHeadId()).items())
             <span class="badge ${Mark.of(status).tone()}">${status.getContext()} ${Mark.of(status).text()}</span>
           @endfor
           <div class="muted small">${revision.getUploader().getLogin()} · @template.review.stamp(page, context, revision.getCreated())</div>

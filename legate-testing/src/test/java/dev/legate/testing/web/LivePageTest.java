@@ -9,25 +9,12 @@ import static dev.legate.testing.web.Chromium.triggerPoll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Open pages follow the server without a reload. */
-class LivePageTest {
-  @RegisterExtension static final Chromium chromium = new Chromium();
-
-  private ReviewPageFixture review;
-
-  @BeforeEach
-  void createReview(@TempDir Path directory) {
-    review = ReviewPageFixture.create(chromium, directory);
-  }
-
+class LivePageTest extends ReviewBrowserBase {
   @Test
   void followsCutAndHealing() {
     ProjectFixture fixture = review.project();

@@ -9,30 +9,18 @@ import static dev.legate.testing.web.Chromium.submitForm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each response is bounded, and every item of a long list can be reached. */
-class LongListTest {
-  @RegisterExtension static final Chromium chromium = new Chromium();
-
-  private ReviewPageFixture review;
-
-  @BeforeEach
-  void createReview(@TempDir Path directory) {
-    review = ReviewPageFixture.create(chromium, directory);
-  }
-
+class LongListTest extends ReviewBrowserBase {
   @Test
   void pagesThreadsBySize() {
     for (int batch = 0; batch < 2; batch++) {
@@ -138,6 +126,22 @@ class LongListTest {
     assertThat(page.locator(".thread")).hasCount(0);
     page.locator(".file-tree a[title=z1050]").click();
     assertThat(page.locator(".thread")).containsText("Why this file?");
+  }
+
+  @Test
+  void listsFailedStatusAheadOfManySuccesses() {
+    for (int index = 100; index <= 200; index++) {
+      review
+          .api()
+          .post(
+              review.getApiPath("/statuses/" + review.headId()),
+              Map.of("context", "ci/" + index, "state", index == 200 ? "failure" : "success"));
+    }
+
+    Locator contexts = review.openPage("").locator("#merge-checks strong");
+
+    assertThat(contexts).hasCount(100);
+    assertThat(contexts.first()).hasText("ci/200");
   }
 
   @Test

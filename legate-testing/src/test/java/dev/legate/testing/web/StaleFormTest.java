@@ -9,24 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
-import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A form on an older page changes only what its user changed. */
-class StaleFormTest {
-  @RegisterExtension static final Chromium chromium = new Chromium();
-
-  private ReviewPageFixture review;
-
-  @BeforeEach
-  void createReview(@TempDir Path directory) {
-    review = ReviewPageFixture.create(chromium, directory);
-  }
-
+class StaleFormTest extends ReviewBrowserBase {
   @Test
   void keepsVisibilityWhenSavingDescription() {
     String path = review.getApiPath("");

@@ -10,24 +10,11 @@ import static dev.legate.testing.web.Chromium.submitForm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
-import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Typed text stays where it was typed until it is sent, and not afterwards. */
-class UnsentTextTest {
-  @RegisterExtension static final Chromium chromium = new Chromium();
-
-  private ReviewPageFixture review;
-
-  @BeforeEach
-  void createReview(@TempDir Path directory) {
-    review = ReviewPageFixture.create(chromium, directory);
-  }
-
+class UnsentTextTest extends ReviewBrowserBase {
   @Test
   void restoresCommentOnItsRange() {
     Page page = review.openPage("/files");

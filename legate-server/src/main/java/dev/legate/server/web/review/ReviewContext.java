@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
@@ -13,8 +14,11 @@ import dev.legate.server.http.RouteHandler;
 import dev.legate.server.review.DraftService;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
+import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
 
 /** One review in one snapshot, as one user sees it. Valid while the snapshot is open. */
 public record ReviewContext(
@@ -23,6 +27,8 @@ public record ReviewContext(
 
   /** Services check the further permissions that their writes need. */
   static final AccessRule RULE = AccessRule.project(Permission.READ);
+
+  private static final int MAX_STATUS_COUNT = 100;
 
   interface Handler {
     void handle(RequestContext request, ReviewContext context) throws IOException;
@@ -79,6 +85,17 @@ public record ReviewContext(
   /** Returns the source of the parts that every tab of the review keeps current. */
   public String getUpdatesUrl() {
     return url() + "/updates?version=" + review.getVersion();
+  }
+
+  /** Returns the first statuses that count for {@code commitId}, with the successful ones last. */
+  public Slice<CommitStatus> listStatuses(String commitId) {
+    List<CommitStatus> statuses = reviews().listLatestStatuses(commitId);
+    List<CommitStatus> first =
+        statuses.stream()
+            .sorted(Comparator.comparing(status -> status.getState() == CommitStatus.State.SUCCESS))
+            .limit(MAX_STATUS_COUNT)
+            .toList();
+    return new Slice<>(first, 1, first.size() < statuses.size(), url());
   }
 
   public boolean isFinal(WriteStamp stamp) {
