@@ -31,6 +31,7 @@
       <label class="choice"><input type="checkbox" name="allow_contributor_approvals" checked="${rule.getAllowContributorApprovals()}">Count approvals from users who pushed code to the review</label>
     </div>
     <label class="field">Required statuses <textarea name="required_statuses" placeholder="One context on each line">${String.join("\n", rule.getRequiredStatusesList())}</textarea></label>
+    <label class="field">Who may report them <textarea name="status_reporters" placeholder="One pair on each line, such as ci/build @jenkins">${SettingsPages.formatReporters(rule)}</textarea></label>
   </div>
   <div class="row">
     <button class="button primary">${exists ? "Save rule" : "Add rule"}</button>

@@ -1,25 +1,28 @@
 @import static dev.legate.server.web.page.Formats.formatCount
 @import dev.legate.core.proto.Review
-@import dev.legate.core.review.MergeBlocker
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.merge.MergeCheck
+@import dev.legate.server.merge.MergeService
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.review.ReviewContext
+@import java.util.List
 @param Page page
 @param ReviewContext context
 @param MergeCheck check
 @param int shownRevision
 @param String liveUrl
 !{Review review = context.review();}
-!{boolean waitsOnlyForStack = !check.isMergeable() && check.blockers().stream().allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.DEPENDENCY);}
+!{List<Review> dependencies = context.reviews().listOpenDependencies(review);}
 @template.ui.form(page = page, action = context.url() + "/merge", layout = "row", content = @`
   <input type="hidden" name="expected_head" value="${Reviews.getHeadId(review)}">
+  <input type="hidden" name="expected_revision" value="${context.currentRevision()}">
+  <input type="hidden" name="expected_stack" value="${MergeService.describeStack(dependencies)}">
   <span id="merge-buttons" class="transparent" data-live="${liveUrl}">
     @if(shownRevision != context.currentRevision())
       <a class="button" href="${context.getFilesUrl(shownRevision, context.currentRevision())}">See revision ${context.currentRevision()} before merging</a>
     @else
-      @if(waitsOnlyForStack)
-        <button class="button primary" formaction="${context.url()}/merge-stack">@template.ui.icon("merge") Merge ${formatCount(context.reviews().listOpenDependencies(review).size() + 1, "review")} in order</button>
+      @if(check.waitsOnlyForStack())
+        <button class="button primary" formaction="${context.url()}/merge-stack">@template.ui.icon("merge") Merge ${formatCount(dependencies.size() + 1, "review")} in order</button>
       @else
         <button class="button primary" disabled="${!check.isMergeable()}">@template.ui.icon("merge") Merge</button>
       @endif

@@ -2,7 +2,6 @@ package dev.legate.core.review;
 
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.ThreadResolution;
 import java.util.List;
 
 /**
@@ -11,8 +10,4 @@ import java.util.List;
  * @param comments headers, oldest first, never empty, without deleted ones
  */
 public record CommentThread(
-    long id, CommentAnchor anchor, List<Comment> comments, ThreadResolution resolution) {
-  public boolean isResolved() {
-    return resolution.getResolved();
-  }
-}
+    long id, CommentAnchor anchor, List<Comment> comments, boolean isResolved) {}

@@ -18,10 +18,8 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.proto.ThreadResolution;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -244,10 +242,7 @@ public final class ReviewView {
 
   /** Returns the inline threads, oldest first. */
   public List<CommentThread> listThreads(int number) {
-    Map<Long, ThreadResolution> resolutions = new HashMap<>();
-    tables
-        .list(ReviewTables.RESOLUTIONS, Key.of(number))
-        .forEach(resolution -> resolutions.put(resolution.getThreadId(), resolution));
+
     return listCommentHeaders(number, Comment.Kind.INLINE).stream()
         .collect(
             Collectors.groupingBy(Comment::getThreadId, LinkedHashMap::new, Collectors.toList()))
@@ -258,7 +253,7 @@ public final class ReviewView {
                 thread.getKey(),
                 thread.getValue().getFirst().getAnchor(),
                 List.copyOf(thread.getValue()),
-                resolutions.getOrDefault(thread.getKey(), ThreadResolution.getDefaultInstance())))
+                ThreadSummaries.isResolved(tables, number, thread.getKey())))
         .toList();
   }
 

@@ -53,7 +53,7 @@ public final class CatalogModule implements AutoCloseable {
     defaultBranches = new DefaultBranches(catalog, cluster, federation);
     projects = new ProjectService(catalog, federation, closer, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
-    protection = new ProtectionService(cluster, federation);
+    protection = new ProtectionService(catalog, cluster, federation);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
     oidc =
         Optional.ofNullable(config.oidc())

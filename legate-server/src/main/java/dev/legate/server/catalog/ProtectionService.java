@@ -7,9 +7,11 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.RefFormat;
@@ -34,10 +36,12 @@ public final class ProtectionService {
    */
   public record Matches(List<String> names, boolean truncated) {}
 
+  private final Catalog catalog;
   private final SiteCluster cluster;
   private final Federation federation;
 
-  ProtectionService(SiteCluster cluster, Federation federation) {
+  ProtectionService(Catalog catalog, SiteCluster cluster, Federation federation) {
+    this.catalog = catalog;
     this.cluster = cluster;
     this.federation = federation;
   }
@@ -88,6 +92,22 @@ public final class ProtectionService {
     ProtectionRule.Builder normalized =
         rule.toBuilder().setPattern(normalizePattern(rule.getPattern()));
     checkSyntax(normalized.getPattern());
+    for (StatusReporter.Builder reporter : normalized.getStatusReportersBuilderList()) {
+      if (rule.getRequiredStatusesList().stream()
+          .noneMatch(reporter.getContext()::equalsIgnoreCase)) {
+        throw new RefusedException(
+            Code.INVALID,
+            "the status \"%s\" has a reporter but is not required"
+                .formatted(reporter.getContext()));
+      }
+      reporter.setLogin(
+          catalog
+              .findInSite(view -> view.findUser(reporter.getLogin()))
+              .orElseThrow(() ->
+                  new RefusedException(
+                      Code.INVALID, "the reporter %s is not a user".formatted(reporter.getLogin())))
+              .getLogin());
+    }
     requireAccepted(
         federation.execute(access.newCommand(requestId).setProtect(normalized).build()));
   }

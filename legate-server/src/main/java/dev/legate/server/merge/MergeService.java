@@ -88,11 +88,6 @@ public final class MergeService {
             .build());
   }
 
-  public StackResult mergeStack(
-      ProjectAccess access, int number, MergeOptions options, String requestId) {
-    return mergeStack(access, number, options, "", requestId);
-  }
-
   /**
    * Merges the open reviews below this one and then the review. It merges none if one is blocked,
    * and stops partway only if something changes meanwhile.

@@ -114,7 +114,12 @@ final class WebModule implements AutoCloseable {
     new ConversationPages(services.store(), reviews.mergeChecker(), threads, pages)
         .registerRoutes(routes);
     new FilePages(
-            services.store(), reviewDiffs, threads, new ViewedFiles(federation), presenter, pages)
+            services.store(),
+            reviewDiffs,
+            threads,
+            new ViewedFiles(federation, reviewDiffs),
+            presenter,
+            pages)
         .registerRoutes(routes);
     new CommentActions(services.store(), services.comments(), services.drafts(), reviewDiffs, pages)
         .registerRoutes(routes);

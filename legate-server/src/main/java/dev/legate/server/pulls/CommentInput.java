@@ -54,11 +54,12 @@ record CommentInput(
             snapshot -> {
               Review review = snapshot.reviews().getReview(PullRequests.getNumber(request));
               return toNewComment(
-                  snapshot, services, findRevision(snapshot.reviews(), review, commitId));
+                  snapshot, services, review, findRevision(snapshot.reviews(), review, commitId));
             });
   }
 
-  NewComment toNewComment(ReviewSnapshot snapshot, ReviewServices services, Revision revision)
+  NewComment toNewComment(
+      ReviewSnapshot snapshot, ReviewServices services, Review review, Revision revision)
       throws IOException {
     NewComment.Builder comment =
         NewComment.newBuilder().setBody(PullRequests.requireField("body", body));
@@ -82,7 +83,7 @@ record CommentInput(
           .setLine(line)
           .setStartLine(requireNonNullElse(startLine, line));
     } else if (position != null) {
-      CommitRange range = services.ranges().getRange(snapshot.reader(), revision);
+      CommitRange range = services.ranges().getRange(snapshot, review, revision);
       anchor.mergeFrom(
           PatchPositions.read(snapshot.reader(), services.diffs(), range, anchor.getPath())
               .findLine(position)

@@ -68,12 +68,19 @@ final class CommentJson {
             .anchors()
             .locateAnchor(context.snapshot(), review, anchor, review.getCurrentRevision());
     Revision latest = location.outdated() ? original : review.getCurrentRevision();
-    PatchPositions originalPatch = getPatch(original, anchor.getPath());
+    PatchPositions originalPatch =
+        getPatch(
+            context
+                .services()
+                .ranges()
+                .getEarlierRange(context.snapshot(), original, anchor.getBaseId()),
+            anchor.getPath());
     OptionalInt originalPosition = originalPatch.findPosition(anchor.getSide(), anchor.getLine());
     OptionalInt position =
         location.outdated()
             ? originalPosition
-            : getPatch(latest, location.path()).findPosition(anchor.getSide(), location.line());
+            : getPatch(context.getRange(review, latest), location.path())
+                .findPosition(anchor.getSide(), location.line());
     ObjectNode object =
         renderPullFields(comment, links.getApiUrl() + "/pulls/comments/" + comment.getId())
             .put(
@@ -158,8 +165,8 @@ final class CommentJson {
         .set("user", links.renderUser(comment.getAuthor()));
   }
 
-  private PatchPositions getPatch(Revision revision, String path) throws IOException {
-    PatchKey key = new PatchKey(context.getRange(revision), path);
+  private PatchPositions getPatch(CommitRange range, String path) throws IOException {
+    PatchKey key = new PatchKey(range, path);
     PatchPositions patch = patches.get(key);
     if (patch == null) {
       if (patches.size() == MAX_CACHED_PATCH_COUNT) {

@@ -78,7 +78,7 @@ final class PullJson {
   /** Renders a single pull request. Unlike GitHub's, its {@code mergeable} is never pending. */
   ObjectNode renderDetail(Review review) throws IOException {
     Revision revision = review.getCurrentRevision();
-    TreeDiff diff = context.diffRevision(revision);
+    TreeDiff diff = context.diffRevision(review, revision);
     boolean merged = review.getState() == Review.State.MERGED;
     ObjectNode pull =
         renderSummary(review)
@@ -87,8 +87,7 @@ final class PullJson {
             .put(
                 "review_comments",
                 context.reviews().getActivity(review.getNumber()).getInlineCommentCount())
-            .put(
-                "commits", RevisionRanges.listCommits(context.snapshot().reader(), revision).size())
+            .put("commits", RevisionRanges.listCommits(context.snapshot(), review).size())
             .put("additions", diff.additions())
             .put("deletions", diff.deletions())
             .put("changed_files", diff.fileCount());

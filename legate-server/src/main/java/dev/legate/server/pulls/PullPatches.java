@@ -1,5 +1,6 @@
 package dev.legate.server.pulls;
 
+import dev.legate.core.proto.Review;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.repository.PatchResponses;
@@ -12,7 +13,8 @@ final class PullPatches {
   private PullPatches() {}
 
   static void respondWithDiff(RequestContext request, RenderContext context) throws IOException {
-    CommitRange range = context.getRange(context.getReview(request).getCurrentRevision());
+    Review review = context.getReview(request);
+    CommitRange range = context.getRange(review, review.getCurrentRevision());
     PatchResponses.respondWithDiff(request, context.snapshot().reader(), range);
   }
 
@@ -21,6 +23,6 @@ final class PullPatches {
     PatchResponses.respondWithMailbox(
         request,
         reader,
-        RevisionRanges.listCommits(reader, context.getReview(request).getCurrentRevision()));
+        RevisionRanges.listCommits(context.snapshot(), context.getReview(request)));
   }
 }

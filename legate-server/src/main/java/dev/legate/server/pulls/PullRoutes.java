@@ -100,8 +100,7 @@ public final class PullRoutes {
       throws IOException {
     CommitJson json = new CommitJson(context.links().json(), context.links().project());
     request.respondPage(
-        RevisionRanges.listCommits(
-            context.snapshot().reader(), context.getReview(request).getCurrentRevision()),
+        RevisionRanges.listCommits(context.snapshot(), context.getReview(request)),
         commit -> json.renderCommit(CommitInfo.from(commit)));
   }
 
@@ -109,7 +108,7 @@ public final class PullRoutes {
     Revision revision = context.getReview(request).getCurrentRevision();
     PullRequests.respondPage(
         request,
-        context.diffRevision(revision).files(),
+        context.diffRevision(context.getReview(request), revision).files(),
         file -> context.renderFile(revision, file));
   }
 

@@ -35,12 +35,12 @@ record RenderContext(
     return reviews().getReview(PullRequests.getNumber(request));
   }
 
-  CommitRange getRange(Revision revision) throws IOException {
-    return services.ranges().getRange(snapshot.reader(), revision);
+  CommitRange getRange(Review review, Revision revision) throws IOException {
+    return services.ranges().getRange(snapshot, review, revision);
   }
 
-  TreeDiff diffRevision(Revision revision) throws IOException {
-    return services.diffs().diffCommits(snapshot.reader(), getRange(revision));
+  TreeDiff diffRevision(Review review, Revision revision) throws IOException {
+    return services.diffs().diffCommits(snapshot.reader(), getRange(review, revision));
   }
 
   MergeCheck checkMerge(Review review) throws IOException {

@@ -97,7 +97,7 @@ final class ReviewJson {
   }
 
   ObjectNode renderRevision(int number, Revision revision) throws IOException {
-    ObjectId base = context.getRange(revision).base();
+    ObjectId base = context.getRange(context.reviews().getReview(number), revision).base();
     return renderStamp(revision.getUploader(), revision.getCreated())
         .put("revision", revision.getNumber())
         .put("ref", Reviews.formatRevisionRef(number, revision.getNumber()))

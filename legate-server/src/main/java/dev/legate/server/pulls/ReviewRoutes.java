@@ -86,14 +86,14 @@ public final class ReviewRoutes {
     Optional<Revision> since = findRevisionParameter(request, context, "since");
     TreeDiff diff =
         since.isEmpty()
-            ? context.diffRevision(revision)
+            ? context.diffRevision(review, revision)
             : context
                 .services()
                 .diffs()
                 .diffRevisions(
                     context.snapshot().reader(),
-                    context.getRange(since.get()),
-                    context.getRange(revision));
+                    context.getRange(review, since.get()),
+                    context.getRange(review, revision));
     PullRequests.respondPage(request, diff.files(), file -> context.renderFile(revision, file));
   }
 
@@ -198,7 +198,12 @@ public final class ReviewRoutes {
     MergeOptions options = MergeInput.readOptions(request);
     MergeService.StackResult result =
         PullRoutes.translateMergeRefusal(() ->
-            merges.mergeStack(request.access(), getNumber(request), options, request.requestId()));
+            merges.mergeStack(
+                request.access(),
+                getNumber(request),
+                options,
+                /* expectedStack= */ "",
+                request.requestId()));
     ReviewLinks links = new ReviewLinks(GitHubJson.from(request), request.access().project());
     ObjectNode body =
         Json.object().put("failure", result.failure().map(Refusal::getMessage).orElse(null));

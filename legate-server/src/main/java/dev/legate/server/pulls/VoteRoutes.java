@@ -110,16 +110,15 @@ public final class VoteRoutes {
 
   private PublishComments.Builder toBatch(ReviewSnapshot snapshot, int number, VoteInput input)
       throws IOException {
-    Revision revision =
-        CommentInput.findRevision(
-            snapshot.reviews(), snapshot.reviews().getReview(number), input.commitId());
+    Review review = snapshot.reviews().getReview(number);
+    Revision revision = CommentInput.findRevision(snapshot.reviews(), review, input.commitId());
     PublishComments.Builder batch =
         PublishComments.newBuilder()
             .setSummary(true)
             .setBody(nullToEmpty(input.body()))
             .setRevision(revision.getNumber());
     for (CommentInput comment : PullRequests.listItems("comments", input.comments())) {
-      batch.addComments(comment.toNewComment(snapshot, services, revision));
+      batch.addComments(comment.toNewComment(snapshot, services, review, revision));
     }
     return batch;
   }

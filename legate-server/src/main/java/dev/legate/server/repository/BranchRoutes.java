@@ -11,8 +11,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.RequiredStatuses;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProtectionService;
+import dev.legate.server.catalog.ProtectionService.Matches;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
@@ -29,14 +31,20 @@ import org.jspecify.annotations.Nullable;
 final class BranchRoutes {
   private final ProtectionService protection;
 
-  record StatusCheck(String context) {
+  record StatusCheck(String context, @Nullable Long appId, List<String> reporters) {
     StatusCheck {
       requireNonNull(context);
+      reporters = List.copyOf(requireNonNullElse(reporters, List.of()));
+    }
+
+    /** On GitHub, -1 accepts any app. */
+    boolean namesApp() {
+      return appId != null && appId != -1;
     }
   }
 
-  record RequiredStatuses(List<String> contexts, List<StatusCheck> checks, boolean strict) {
-    RequiredStatuses {
+  record RequiredChecks(List<String> contexts, List<StatusCheck> checks, boolean strict) {
+    RequiredChecks {
       contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
       checks = List.copyOf(requireNonNullElse(checks, List.of()));
     }
@@ -49,7 +57,7 @@ final class BranchRoutes {
       boolean allowContributorApprovals) {}
 
   private record ProtectionBody(
-      @Nullable RequiredStatuses requiredStatusChecks,
+      @Nullable RequiredChecks requiredStatusChecks,
       @Nullable RequiredReviews requiredPullRequestReviews,
       @Nullable Map<String, Object> restrictions,
       boolean allowForcePushes,
@@ -68,6 +76,10 @@ final class BranchRoutes {
               Map.entry("allow_force_pushes", allowForcePushes),
               Map.entry("allow_deletions", allowDeletions),
               Map.entry("lock_branch", lockBranch),
+              Map.entry(
+                  "app_id (use reporters)",
+                  requiredStatusChecks != null
+                      && requiredStatusChecks.checks().stream().anyMatch(StatusCheck::namesApp)),
               Map.entry("block_creations", blockCreations),
               Map.entry("enforce_admins", enforceAdmins),
               Map.entry("required_linear_history", requiredLinearHistory),
@@ -153,12 +165,18 @@ final class BranchRoutes {
     }
     ProtectionRule.Builder rule =
         ProtectionRule.newBuilder().setPattern(request.pathParam("branch"));
-    RequiredStatuses statuses = body.requiredStatusChecks();
+    RequiredChecks statuses = body.requiredStatusChecks();
     if (statuses != null) {
       Stream.concat(
               statuses.contexts().stream(), statuses.checks().stream().map(StatusCheck::context))
           .distinct()
           .forEach(rule::addRequiredStatuses);
+      for (StatusCheck check : statuses.checks()) {
+        check
+            .reporters()
+            .forEach(login ->
+                rule.addStatusReportersBuilder().setContext(check.context()).setLogin(login));
+      }
     }
     RequiredReviews reviews = body.requiredPullRequestReviews();
     if (reviews != null) {
@@ -178,9 +196,15 @@ final class BranchRoutes {
   private void listRules(RequestContext request) {
     request.respondPage(
         protection.listRules(request.access()),
-        rule ->
-            renderProtection(request, rule.getPattern(), List.of(rule))
-                .put("pattern", rule.getPattern()));
+        rule -> {
+          Matches matches = protection.listMatches(request.access(), rule);
+          ObjectNode json =
+              renderProtection(request, rule.getPattern(), List.of(rule))
+                  .put("pattern", rule.getPattern())
+                  .put("matches_truncated", matches.truncated());
+          matches.names().forEach(json.putArray("matches")::add);
+          return json;
+        });
   }
 
   private static ObjectNode renderBranch(RepositoryRequest request, RefState ref) {
@@ -216,7 +240,12 @@ final class BranchRoutes {
             .distinct()
             .toList()) {
       contexts.add(context);
-      checks.addObject().put("context", context).putNull("app_id");
+      ArrayNode reporters =
+          checks.addObject().put("context", context).putNull("app_id").putArray("reporters");
+      rules.stream()
+          .flatMap(rule -> RequiredStatuses.listReporters(rule, context).stream())
+          .distinct()
+          .forEach(reporters::add);
     }
     json.putObject("required_pull_request_reviews")
         .put("url", url + "/required_pull_request_reviews")

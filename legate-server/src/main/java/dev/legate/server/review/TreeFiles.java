@@ -47,7 +47,7 @@ public final class TreeFiles {
     }
   }
 
-  static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
+  public static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
       throws IOException {
     if (path.isEmpty() || path.endsWith("/")) {
       return null;

@@ -92,7 +92,7 @@ class MembershipTest {
       TestSite frankfurt = cluster.primary();
       TestSite bangalore = cluster.replica();
       TestUser user = cluster.createUser("asha");
-      TestProject project = cluster.createProject(user);
+      TestProject project = cluster.createProjectWithMain(user);
       TrackedBranch branch = new TrackedBranch(user, project, "topic");
       branch.push(bangalore);
       cluster.awaitConvergence();

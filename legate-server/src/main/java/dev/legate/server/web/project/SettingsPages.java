@@ -5,6 +5,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -24,6 +25,7 @@ import dev.legate.server.web.page.Urls;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A project's general settings, members and branch protection. */
 public final class SettingsPages {
@@ -78,7 +80,8 @@ public final class SettingsPages {
         .add("required_approvals", rule.getRequiredApprovals())
         .addCheckbox("require_code_owners", rule.getRequireCodeOwners())
         .addCheckbox("allow_contributor_approvals", rule.getAllowContributorApprovals())
-        .add("required_statuses", String.join("\n", rule.getRequiredStatusesList()));
+        .add("required_statuses", String.join("\n", rule.getRequiredStatusesList()))
+        .add("status_reporters", formatReporters(rule));
   }
 
   private void updateProject(RequestContext request) {
@@ -183,7 +186,28 @@ public final class SettingsPages {
         .ifPresent(rule::setAllowContributorApprovals);
     form.findChange("required_statuses", form::getLines)
         .ifPresent(contexts -> rule.clearRequiredStatuses().addAllRequiredStatuses(contexts));
+    form.findChange("status_reporters", form::getLines)
+        .ifPresent(lines ->
+            rule.clearStatusReporters()
+                .addAllStatusReporters(lines.stream().map(SettingsPages::parseReporter).toList()));
     return rule.build();
+  }
+
+  public static String formatReporters(ProtectionRule rule) {
+    return rule.getStatusReportersList().stream()
+        .map(reporter -> reporter.getContext() + " @" + reporter.getLogin())
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static StatusReporter parseReporter(String line) {
+    int separatorIndex = line.lastIndexOf('@');
+    if (separatorIndex < 0) {
+      throw HttpError.invalid("Write a reporter as CONTEXT @USER: " + line);
+    }
+    return StatusReporter.newBuilder()
+        .setContext(line.substring(0, separatorIndex).strip())
+        .setLogin(line.substring(separatorIndex + 1))
+        .build();
   }
 
   private void putRule(RequestContext request, ProtectionRule rule) {

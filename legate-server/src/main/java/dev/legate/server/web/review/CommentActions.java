@@ -87,7 +87,10 @@ public final class CommentActions {
             .setStartLine(form.getInt("start_line"))
             .setLine(form.getInt("line"));
     boolean oldSide = form.get("side").equals("old");
-    if (oldSide && selection.startsAtBase()) {
+    if (oldSide
+        && selection
+            .getFileSides(diffs.getDiff(context, selection), anchor.getPath())
+            .startsAtBase()) {
       anchor.setSide(CommentAnchor.Side.OLD);
     } else if (oldSide) {
       // Between two revisions, the old side is the head of the first.

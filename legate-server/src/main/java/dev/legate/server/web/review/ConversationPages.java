@@ -138,7 +138,8 @@ public final class ConversationPages {
   private MergeView loadMergeView(ReviewContext context, int shownRevision) throws IOException {
     return new MergeView(
         Reviews.isOpen(context.review())
-            ? checker.checkMerge(context.snapshot(), context.access().project(), context.review())
+            ? checker.checkStackMerge(
+                context.snapshot(), context.access().project(), context.review())
             : null,
         context.reviews().listThreads(context.number()).stream()
             .filter(thread -> !thread.isResolved())
@@ -148,9 +149,7 @@ public final class ConversationPages {
   }
 
   private void showRevisions(RequestContext request, ReviewContext context) throws IOException {
-    List<RevCommit> commits =
-        RevisionRanges.listCommits(
-            context.snapshot().reader(), context.review().getCurrentRevision());
+    List<RevCommit> commits = RevisionRanges.listCommits(context.snapshot(), context.review());
     pages.render(
         request,
         "review/revisions",

@@ -76,7 +76,10 @@ public final class FilePages {
     Form form = Form.fromBody(request);
     RevisionSelection selection = RevisionSelection.parse(context, Form.fromQuery(request));
     viewedFiles.setViewed(
-        context, diffs.getFile(context, selection, form.get("path")), form.getBoolean("viewed"));
+        context,
+        selection.to(),
+        diffs.getFile(context, selection, form.get("path")).path(),
+        form.getBoolean("viewed"));
     request.respondNoContent();
   }
 
@@ -96,8 +99,12 @@ public final class FilePages {
             threadsByPath.keySet(),
             path ->
                 createAnnotations(
-                    request, context, selection, path, threadsByPath.getOrDefault(path, List.of())),
-            viewedFiles.listViewedPaths(context, diff),
+                    request,
+                    context,
+                    selection.getFileSides(diff, path),
+                    path,
+                    threadsByPath.getOrDefault(path, List.of())),
+            viewedFiles.listViewedPaths(context, selection.to()),
             context.url() + "/viewed" + query));
   }
 

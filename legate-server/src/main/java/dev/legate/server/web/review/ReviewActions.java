@@ -120,7 +120,11 @@ public final class ReviewActions {
   private void mergeStack(RequestContext request) {
     MergeService.StackResult result =
         merges.mergeStack(
-            request.access(), getNumber(request), parseMergeOptions(request), request.requestId());
+            request.access(),
+            getNumber(request),
+            parseMergeOptions(request),
+            Form.fromBody(request).get("expected_stack"),
+            request.requestId());
     if (result.failure().isPresent()) {
       throw new HttpError(
           409,
@@ -162,6 +166,7 @@ public final class ReviewActions {
     return MergeOptions.newBuilder()
         .setMethod(form.getChoice("merge_method", MERGE_METHODS))
         .setExpectedHeadId(form.get("expected_head"))
+        .setExpectedRevision(form.getInt("expected_revision"))
         .setCommitTitle(form.getTrimmed("commit_title"))
         .setCommitMessage(form.getText("commit_message"))
         .setDeleteSourceBranch(form.getBoolean("delete_source_branch"))

@@ -34,8 +34,10 @@ public record ReviewDiffs(RevisionRanges ranges, DiffService diffs) {
         : new CommitRange(getRange(context, selection.from()).head(), newRange.head());
   }
 
-  private CommitRange getRange(ReviewContext context, int revision) throws IOException {
+  CommitRange getRange(ReviewContext context, int revision) throws IOException {
     return ranges.getRange(
-        context.snapshot().reader(), context.reviews().getRevision(context.review(), revision));
+        context.snapshot(),
+        context.review(),
+        context.reviews().getRevision(context.review(), revision));
   }
 }

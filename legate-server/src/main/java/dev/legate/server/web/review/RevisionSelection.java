@@ -1,5 +1,7 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.diff.FileDiff;
+import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.web.page.Form;
 
 /** The two sides of a review's diff. A {@code from} of 0 is the base of revision {@code to}. */
@@ -13,6 +15,13 @@ public record RevisionSelection(int from, int to) {
 
   public boolean startsAtBase() {
     return from == 0;
+  }
+
+  /** Returns the sides with which {@code diff}, the diff of this selection, shows one file. */
+  RevisionSelection getFileSides(TreeDiff diff, String path) {
+    return diff.findFile(path).filter(FileDiff::againstBase).isPresent()
+        ? new RevisionSelection(0, to)
+        : this;
   }
 
   String formatQuery() {

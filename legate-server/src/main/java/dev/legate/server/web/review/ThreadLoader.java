@@ -128,7 +128,10 @@ public final class ThreadLoader {
     Revision revision = context.reviews().getRevision(context.review(), anchor.getRevision());
     try {
       Optional<FileDiff> file =
-          diffs.diffCommits(reader, ranges.getRange(reader, revision)).findFile(anchor.getPath());
+          diffs
+              .diffCommits(
+                  reader, ranges.getEarlierRange(context.snapshot(), revision, anchor.getBaseId()))
+              .findFile(anchor.getPath());
       if (anchor.getLine() == 0
           || file.isEmpty()
           || file.get().content() != FileDiff.Content.TEXT) {

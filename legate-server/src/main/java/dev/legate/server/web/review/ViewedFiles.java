@@ -1,45 +1,71 @@
 package dev.legate.server.web.review;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.Revision;
 import dev.legate.federation.Federation;
+import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.FileDiff;
 import dev.legate.server.diff.TreeDiff;
+import dev.legate.server.review.TreeFiles;
+import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.treewalk.TreeWalk;
 
 /**
  * The files that each user has marked as viewed, stored at the local site only. A mark records the
- * file's content and mode, so it holds in every revision that leaves them unchanged.
+ * change that the user saw, and holds while the diff from that change does not have the file.
  */
 public final class ViewedFiles {
   private final Federation federation;
+  private final ReviewDiffs diffs;
 
-  public ViewedFiles(Federation federation) {
+  public ViewedFiles(Federation federation, ReviewDiffs diffs) {
     this.federation = federation;
+    this.diffs = diffs;
   }
 
-  Set<String> listViewedPaths(ReviewContext context, TreeDiff diff) {
+  Set<String> listViewedPaths(ReviewContext context, int revision) throws IOException {
     String prefix = formatKeyPrefix(context);
-    Map<String, ByteString> marks = context.snapshot().project().local().list(prefix);
+    SetMultimap<CommitRange, String> pathsByRange = HashMultimap.create();
+    for (Map.Entry<String, ByteString> mark :
+        context.snapshot().project().local().list(prefix).entrySet()) {
+      String path = mark.getKey().substring(prefix.length());
+      findViewedRange(context, path, mark.getValue().toStringUtf8())
+          .ifPresent(range -> pathsByRange.put(range, path));
+    }
+    CommitRange shownRange = diffs.getRange(context, revision);
     Set<String> paths = new HashSet<>();
-    for (FileDiff file : diff.files()) {
-      ByteString mark = marks.get(prefix + file.path());
-      if (mark != null && mark.equals(formatVersion(file))) {
-        paths.add(file.path());
+    for (CommitRange range : pathsByRange.keySet()) {
+      TreeDiff since = diffs.diffs().diffRevisions(context.snapshot().reader(), range, shownRange);
+      if (!since.truncated()) {
+        Set<String> changedPaths =
+            since.files().stream().map(FileDiff::path).collect(Collectors.toSet());
+        paths.addAll(Sets.difference(pathsByRange.get(range), changedPaths));
       }
     }
     return paths;
   }
 
-  void setViewed(ReviewContext context, FileDiff file, boolean viewed) {
+  void setViewed(ReviewContext context, int revision, String path, boolean viewed)
+      throws IOException {
     LocalMutation.Builder mutation =
-        LocalMutation.newBuilder().setKey(formatKeyPrefix(context) + file.path());
+        LocalMutation.newBuilder().setKey(formatKeyPrefix(context) + path);
     if (viewed) {
-      mutation.setValue(formatVersion(file));
+      String baseId = diffs.getRange(context, revision).formatBaseId();
+      mutation.setValue(ByteString.copyFromUtf8(revision + ":" + baseId));
     }
     RefusedException.requireAccepted(
         federation.execute(
@@ -50,8 +76,26 @@ public final class ViewedFiles {
                 .build()));
   }
 
-  private static ByteString formatVersion(FileDiff file) {
-    return ByteString.copyFromUtf8(file.change().newMode() + " " + file.change().newId().name());
+  /** A mark is "REVISION:BASE_ID", or "MODE BLOB_ID" if format version 3 stored it. */
+  private Optional<CommitRange> findViewedRange(ReviewContext context, String path, String mark)
+      throws IOException {
+    List<String> parts = Splitter.on(':').splitToList(mark);
+    if (parts.size() == 2) {
+      Revision revision =
+          context.reviews().getRevision(context.review(), Integer.parseInt(parts.getFirst()));
+      return Optional.of(
+          diffs.ranges().getEarlierRange(context.snapshot(), revision, parts.getLast()));
+    }
+    for (Revision revision : context.reviews().listRevisions(context.number())) {
+      try (TreeWalk entry =
+          TreeFiles.findEntry(
+              context.snapshot().reader(), ObjectId.fromString(revision.getHeadId()), path)) {
+        if (mark.endsWith(ObjectId.toString(entry == null ? null : entry.getObjectId(0)))) {
+          return Optional.of(diffs.getRange(context, revision.getNumber()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static String formatKeyPrefix(ReviewContext context) {

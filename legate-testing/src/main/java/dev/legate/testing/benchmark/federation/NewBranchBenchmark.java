@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -47,6 +48,7 @@ public final class NewBranchBenchmark extends FederationBenchmark {
 
   private final AtomicInteger nextSuffix = new AtomicInteger();
   private final List<TrackedBranch> branches = Collections.synchronizedList(new ArrayList<>());
+  private final Map<TestProject, TrackedBranch> mainBranches = new ConcurrentHashMap<>();
 
   @Override
   void runScenario(TestCluster cluster) {
@@ -105,11 +107,15 @@ public final class NewBranchBenchmark extends FederationBenchmark {
     TestUser[] users = developers.stream().map(Developer::user).toArray(TestUser[]::new);
     List<TestProject> projects =
         Parallel.map(projectCount, _ -> cluster.createProject(cluster.admin(), users));
-    Parallel.map(projectCount, index -> createHistory(developers, projects.get(index)));
+    Parallel.map(projectCount, index -> createHistory(cluster, developers, projects.get(index)));
     return new Team(name, developers, projects);
   }
 
-  private TestProject createHistory(List<Developer> developers, TestProject project) {
+  private TestProject createHistory(
+      TestCluster cluster, List<Developer> developers, TestProject project) {
+    TrackedBranch main = new TrackedBranch(cluster.admin(), project, "main");
+    main.push(cluster.primary());
+    mainBranches.put(project, main);
     for (String pattern : NAME_PATTERNS) {
       developers.forEach(
           developer -> createBranch(developer, project, pattern).requireAcknowledged());
@@ -121,9 +127,8 @@ public final class NewBranchBenchmark extends FederationBenchmark {
   }
 
   private int openReview(Developer developer, TestProject project) {
-    TrackedBranch main = new TrackedBranch(developer.user(), project, "main");
-    main.push(developer.site());
-    return main.fork(developer.site().name() + "/review")
+    return requireNonNull(mainBranches.get(project))
+        .fork(developer.site().name() + "/review")
         .push(developer.site(), "review.create")
         .reviewNumbers()
         .getFirst();
