@@ -55,6 +55,31 @@ class ProtectionTest {
   }
 
   @Test
+  void settingsFormNamesTheReporterOfARequiredStatus() {
+    WebSession browser = WebSession.signIn(replica.url(), fixture.asha.token());
+    String path = "/" + fixture.project.fullName() + "/settings/protection";
+    String valid = "ci @" + fixture.ben.login();
+
+    assertThat(List.of("ci @nobody", "lint @" + fixture.ben.login(), "ci", valid))
+        .map(reporter ->
+            browser
+                .post(
+                    path,
+                    Map.of(
+                        "_csrf",
+                        browser.readCsrfToken(path),
+                        "pattern",
+                        "stable",
+                        "required_statuses",
+                        "ci",
+                        "status_reporters",
+                        reporter))
+                .statusCode())
+        .containsExactly(422, 422, 422, 303);
+    assertThat(browser.get(path).body()).contains(valid);
+  }
+
+  @Test
   void refusesPatternsThatWouldProtectNothing() {
     for (String pattern :
         List.of(
