@@ -119,6 +119,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
             new PeriodicTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
+            new PeriodicTask("request-expiry", Duration.ofSeconds(30), retention::expireRequests),
             new PeriodicTask("record-trimming", retention.getInterval(), retention::trimLogs),
             new PeriodicTask("object-pruning", retention.getInterval(), retention::pruneObjects));
   }

@@ -51,6 +51,9 @@ public final class CommandContext {
             .setWriterSite(command.hasForwarding() ? command.getForwarding().getSite() : site)
             .setTimeMillis(command.getTimeMillis())
             .setLogicalTime(Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000));
+    if (command.hasPushPart()) {
+      record.setPushPart(command.getPushPart());
+    }
     this.changes = new ChangeContext(tables, site, record);
   }
 

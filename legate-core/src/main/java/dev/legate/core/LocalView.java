@@ -10,7 +10,6 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -47,20 +46,6 @@ public final class LocalView {
         .list(ENTRIES, Key.ofPrefix(prefix))
         .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
     return entries;
-  }
-
-  /**
-   * Returns at most {@code limit} entries under {@code prefix}, from {@code prefix + suffix} on.
-   */
-  List<LocalMutation> listFrom(String prefix, String suffix, int limit) {
-    return tables.listRange(
-        ENTRIES, Key.ofPrefix(prefix + suffix), Key.ofPrefix(prefix), ScanOrder.ASCENDING, limit);
-  }
-
-  Optional<String> findLastKey(String prefix) {
-    return tables
-        .findFirst(ENTRIES, Key.ofPrefix(prefix), ScanOrder.DESCENDING)
-        .map(LocalMutation::getKey);
   }
 
   static void write(MutableTables tables, LocalWrite write) {

@@ -12,6 +12,7 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
+import dev.legate.core.request.RequestView;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
@@ -68,6 +69,10 @@ public final class ProjectView {
 
   public LogView log() {
     return new LogView(tables);
+  }
+
+  public RequestView requests() {
+    return new RequestView(tables);
   }
 
   public LocalView local() {

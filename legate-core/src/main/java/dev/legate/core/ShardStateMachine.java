@@ -17,6 +17,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
@@ -77,6 +78,7 @@ public final class ShardStateMachine {
   private Outcome evaluate(WriteBuffer buffer, Command command) {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     LogWriter log = new LogWriter(tables, site);
+    RequestTable requests = new RequestTable(tables, site);
     switch (command.getKindCase()) {
       case APPLY_RECORD -> {
         return receiveRecord(tables, command);
@@ -100,9 +102,17 @@ public final class ShardStateMachine {
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
       case PRUNE_OBJECTS -> log.advancePruneEpoch(command.getPruneObjects());
       case LOCAL_WRITE -> {
-        requireCurrentAttempt(tables, command);
-        LocalView.write(tables, command.getLocalWrite());
+        if (requests.admitLocalWrite(command)) {
+          LocalView.write(tables, command.getLocalWrite());
+        }
       }
+      case REQUEST_STEP -> {
+        return requests
+            .applyStep(command)
+            .map(ShardStateMachine::repeatResult)
+            .orElseGet(() -> accept(List.of(), false));
+      }
+      case EXPIRE_REQUESTS -> requests.deleteExpired(command.getTimeMillis());
       case INSTALL_SNAPSHOT -> ProjectSnapshots.install(buffer, site, command);
       case DEQUEUE_RESCUE_NOTICE ->
           Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
@@ -121,11 +131,10 @@ public final class ShardStateMachine {
 
   private Outcome writeRecord(MutableTables tables, Command command) {
     LogView log = new LogView(tables);
-    Optional<CommandResult> earlierResult = log.findResult(command.getRequestId());
+    Optional<CommandResult> earlierResult = new RequestTable(tables, site).admitCommand(command);
     if (earlierResult.isPresent()) {
-      return new Outcome(earlierResult.get(), List.of(), false);
+      return repeatResult(earlierResult.get());
     }
-    requireCurrentAttempt(tables, command);
     requireCurrentPruneEpoch(log, command.getObjects());
     RecordParts.requireDeliverable(command.getObjects());
     return runHandler(tables, command, CommandHandlers::handle);
@@ -213,10 +222,6 @@ public final class ShardStateMachine {
     return context.commit();
   }
 
-  private void requireCurrentAttempt(MutableTables tables, Command command) {
-    new Attempts(new ProjectView(tables, site)).requireNotSuperseded(command.getAttemptId());
-  }
-
   private static void requireCurrentPruneEpoch(LogView log, ObjectPayload payload) {
     boolean hasGitObjects =
         payload.getObjectsCount() > 0
@@ -235,6 +240,10 @@ public final class ShardStateMachine {
     new LogWriter(new MutableTables(buffer, command.getProjectId()), site)
         .setStreamFault(reason, rolledBack);
     return refuse(new RefusedException(Code.STREAM_FAULT, reason));
+  }
+
+  private static Outcome repeatResult(CommandResult earlierResult) {
+    return new Outcome(earlierResult, List.of(), false);
   }
 
   private Outcome accept(List<LoggedRecord> records, boolean storesObjects) {

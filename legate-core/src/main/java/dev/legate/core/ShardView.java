@@ -5,6 +5,7 @@ import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.RequestExpiry;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.TrimLog;
 import java.util.List;
@@ -26,6 +27,10 @@ public final class ShardView {
   /** Keyed by (time of the oldest retained record, project ID). */
   public static final Table<Long> OLDEST_RECORDS = Table.ofLongs(0x93);
 
+  /** Keyed by (expiry time, project ID, key in the request table). */
+  public static final Table<RequestExpiry> REQUEST_EXPIRIES =
+      Table.ofMessages(0x95, RequestExpiry.parser());
+
   /** Keyed by (project ID, retired site, sequence number, rescue ref). */
   public static final Table<RescueNotice> QUEUED_RESCUE_NOTICES =
       Table.ofMessages(0x9a, RescueNotice.parser());
@@ -45,6 +50,12 @@ public final class ShardView {
   public List<RescueNotice> listQueuedRescueNotices(int limit) {
     return tables.listRange(
         QUEUED_RESCUE_NOTICES, Key.EMPTY, Key.EMPTY, ScanOrder.ASCENDING, limit);
+  }
+
+  /** Returns the first rows of the request tables that expire by {@code nowMillis}. */
+  public List<RequestExpiry> listExpiredRequests(long nowMillis, int limit) {
+    return tables.listRange(
+        REQUEST_EXPIRIES, Key.EMPTY, Key.of(nowMillis), ScanOrder.ASCENDING, limit);
   }
 
   /** Returns the IDs of projects with a stream fault. */

@@ -97,6 +97,12 @@ public interface Federation {
    */
   void requireAnswered(long projectId, String requestId, Refusal refusal);
 
+  /**
+   * Returns once no command with the {@code push_part} of {@code push} can take effect at any site,
+   * and this site has the records of those that did. Later ones are refused with {@code reason}.
+   */
+  void closePush(Command push, String reason);
+
   /** A {@link #call} with no handler: both sites apply each other's records so far. */
   void synchronize(String site, long projectId, String... subjects);
 

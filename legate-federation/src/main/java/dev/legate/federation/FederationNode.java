@@ -1,5 +1,7 @@
 package dev.legate.federation;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -28,12 +30,12 @@ import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
-import dev.legate.federation.write.AttemptTracker;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
 import dev.legate.federation.write.ProjectInitializer;
+import dev.legate.federation.write.RemoteAttempts;
 import dev.legate.federation.write.SiteCalls;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
@@ -46,7 +48,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
-  private final AttemptTracker attempts;
+  private final RemoteAttempts attempts;
   private final SiteCalls calls;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
@@ -68,16 +70,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     SiteTransport transport = new SiteTransport(site, links);
     streams = new StreamScheduler(site, links, transport, meters);
     new StreamReceiver(site, watcher, new BacklogGate(credits)).registerMethods(transport);
-
-    attempts = new AttemptTracker(site);
     calls =
         new SiteCalls(
-            site,
-            transport,
-            streams,
-            new EarlyDelivery(site, transport, meters),
-            watcher,
-            attempts);
+            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher);
+    attempts = new RemoteAttempts(site, links, calls);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
@@ -160,9 +156,6 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public CommandResult execute(Command command) {
-    if (command.hasLocalWrite()) {
-      return RepeatableWrites.submitOnce(site, command);
-    }
     if (isSiteLocal(command)) {
       return site.cluster()
           .submit(command.toBuilder().setTimeMillis(site.clock().millis()).build());
@@ -203,7 +196,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> R call(
       String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
-    return calls.call(callee, projectId, /* requestId= */ "", method, request, subjects);
+    return calls.call(callee, projectId, method, request, subjects);
   }
 
   @Override
@@ -214,12 +207,23 @@ public final class FederationNode implements Federation, AutoCloseable {
       SiteMethod<Q, CommandResult> method,
       Q request,
       String... subjects) {
-    return calls.call(callee, projectId, requestId, method, request, subjects);
+    Command identity = createIdentity(projectId, requestId);
+    attempts.settleAttempt(identity);
+    return attempts.runAttempt(
+        identity,
+        callee,
+        attempt ->
+            requireAccepted(calls.call(callee, projectId, attempt, method, request, subjects)));
   }
 
   @Override
   public void requireAnswered(long projectId, String requestId, Refusal refusal) {
-    attempts.requireAnswered(projectId, requestId, refusal);
+    attempts.requireAnswered(createIdentity(projectId, requestId), refusal);
+  }
+
+  @Override
+  public void closePush(Command push, String reason) {
+    attempts.closeRequest(push, reason);
   }
 
   @Override
@@ -252,6 +256,10 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public void close() {
     tasks.close();
+  }
+
+  private static Command createIdentity(long projectId, String requestId) {
+    return Command.newBuilder().setProjectId(projectId).setRequestId(requestId).build();
   }
 
   /** The kinds that write no record of this site are numbered from {@code apply_record} on. */

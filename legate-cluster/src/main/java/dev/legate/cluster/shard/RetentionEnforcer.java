@@ -12,10 +12,12 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.RequestExpiry;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.storage.ProjectObjects;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,10 +70,16 @@ public final class RetentionEnforcer {
             .setRecordsBeforeMillis(now.minus(config.recordRetention()).toEpochMilli())
             .setMaxValidMillis(now.plus(MAX_CLOCK_SKEW).toEpochMilli())
             .build();
-    cluster.listShards().stream()
-        .map(ShardLocation::shardId)
-        .filter(cluster::isLeader)
+    listLedShards()
         .forEach(shardId -> isolator.runTask("shard " + shardId, () -> trimShard(shardId, trim)));
+  }
+
+  /** Deletes the expired rows of the request tables. */
+  public void expireRequests() {
+    long nowMillis = Instant.now().toEpochMilli();
+    for (int shardId : listLedShards()) {
+      while (deleteExpiredRequests(shardId, nowMillis)) {}
+    }
   }
 
   /** Prunes projects that have lost records, because only that can unpin objects. */
@@ -82,6 +90,31 @@ public final class RetentionEnforcer {
         isolator.runTask("project " + projectId, () -> pruneProject(projectId));
       }
     }
+  }
+
+  private List<Integer> listLedShards() {
+    return cluster.listShards().stream()
+        .map(ShardLocation::shardId)
+        .filter(cluster::isLeader)
+        .toList();
+  }
+
+  /** Returns false if there were none. One command deletes a bounded number. */
+  private boolean deleteExpiredRequests(int shardId, long nowMillis) {
+    List<RequestExpiry> expired;
+    try (ShardHandle shard = cluster.readShard(shardId)) {
+      expired = shard.view().listExpiredRequests(nowMillis, 1);
+    }
+    for (RequestExpiry first : expired) {
+      RefusedException.requireAccepted(
+          cluster.submit(
+              Command.newBuilder()
+                  .setProjectId(first.getProjectId())
+                  .setTimeMillis(nowMillis)
+                  .setExpireRequests(true)
+                  .build()));
+    }
+    return !expired.isEmpty();
   }
 
   private void pruneProject(long projectId) throws IOException {

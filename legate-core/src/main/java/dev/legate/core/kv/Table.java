@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
@@ -58,6 +59,12 @@ public final class Table<V> {
 
   public static Table<String> ofStrings(int id) {
     return new Table<>(id, text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+  }
+
+  /** Returns this table with a decoder for older values, which returns empty for current ones. */
+  public Table<V> orDecodeWith(Function<byte[], Optional<V>> olderDecoder) {
+    return new Table<>(
+        id, encoder, bytes -> olderDecoder.apply(bytes).orElseGet(() -> decoder.apply(bytes)));
   }
 
   /** Returns the smallest shard key of table {@code tableId} in a project. */

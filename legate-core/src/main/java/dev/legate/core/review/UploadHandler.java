@@ -31,7 +31,7 @@ final class UploadHandler {
   private record Update(UploadedCommit commit, Review review) implements Step {}
 
   /** The commit is a known revision, so its review's lease is not needed. */
-  private record Keep(Review review) implements Step {}
+  private record Keep(Review review, boolean outdated) implements Step {}
 
   UploadHandler(CommandContext context, ReviewUpload upload) {
     this.context = context;
@@ -67,7 +67,8 @@ final class UploadHandler {
             case Create create ->
                 createReview(create.commit(), parentNumber).setDuplicateOf(create.duplicateOf());
             case Update update -> updateReview(update.review(), update.commit(), parentNumber);
-            case Keep keep -> ReviewWriter.addResult(context, keep.review());
+            case Keep keep ->
+                ReviewWriter.addResult(context, keep.review()).setOutdatedUpload(keep.outdated());
           };
       if (!(step instanceof Keep)) {
         AutoMerges.enableIfRequested(context, result.getNumber(), upload);
@@ -96,7 +97,7 @@ final class UploadHandler {
     if (known.isPresent() && !tip) {
       return isEditableAncestor(known.get(), commit)
           ? new Update(commit, known.get())
-          : new Keep(known.get());
+          : new Keep(known.get(), /* outdated= */ false);
     }
     Review review = matches.getFirst();
     if (!Reviews.isOpen(review)) {
@@ -112,7 +113,11 @@ final class UploadHandler {
                       : "reopen it, or give the commit a new Change-Id"));
     }
     if (commit.getId().equals(Reviews.getHeadId(review))) {
-      return hasOptions() ? new Update(commit, review) : new Keep(review);
+      return hasOptions() ? new Update(commit, review) : new Keep(review, /* outdated= */ false);
+    }
+    // Repeating an upload whose outcome was unknown must not supersede a later revision.
+    if (known.isPresent() && Reviews.isOpen(known.get())) {
+      return new Keep(known.get(), !commit.getId().equals(Reviews.getHeadId(known.get())));
     }
     return isReachable(review)
         ? new Update(commit, review)

@@ -12,6 +12,7 @@ import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
 import java.util.ArrayList;
@@ -45,9 +46,7 @@ public final class LogRetention {
             logged -> {
               tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
               EarlyRecords.flatten(logged.record())
-                  .forEach(record ->
-                      tables.delete(
-                          LogView.POSITIONS_BY_REQUEST_ID, Key.of(record.getRequestId())));
+                  .forEach(record -> RequestTable.removeRecord(tables, record));
             });
     long recordPosition =
         trimStage(

@@ -16,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RequestView;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -33,8 +34,6 @@ public final class LogView {
   /** Keyed by (origin, sequence). */
   static final Table<StreamIndexEntry> STREAM_INDEX =
       Table.ofMessages(0x83, StreamIndexEntry.parser());
-
-  static final Table<Long> POSITIONS_BY_REQUEST_ID = Table.ofLongs(0x84);
 
   private static final Key LAST_POSITION = Key.of(Long.MAX_VALUE);
 
@@ -108,21 +107,12 @@ public final class LogView {
     return findRecord(requestId).map(ProjectRecord::getResult);
   }
 
-  /** Returns whether a record whose request ID starts with {@code requestIdPrefix} matches. */
-  public boolean hasRecord(String requestIdPrefix, Predicate<ProjectRecord> predicate) {
-    return tables.list(POSITIONS_BY_REQUEST_ID, Key.ofPrefix(requestIdPrefix)).stream()
-        .flatMap(position -> find(position).stream())
-        .flatMap(logged -> EarlyRecords.flatten(logged.record()))
-        .filter(record -> record.getRequestId().startsWith(requestIdPrefix))
-        .anyMatch(predicate);
-  }
-
   /** Returns the record that was written under {@code requestId}, at any site. */
   public Optional<ProjectRecord> findRecord(String requestId) {
     return requestId.isEmpty()
         ? Optional.empty()
-        : tables
-            .find(POSITIONS_BY_REQUEST_ID, Key.of(requestId))
+        : new RequestView(tables)
+            .findPosition(requestId)
             .flatMap(this::find)
             .flatMap(logged ->
                 EarlyRecords.flatten(logged.record())

@@ -22,6 +22,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RequestTable;
 import java.util.List;
 
 /** Appends to a project's log and keeps each peer's outbox counters. */
@@ -72,9 +73,7 @@ public final class LogWriter {
     long logicalTime = previous.getLogicalTime();
     for (ProjectRecord applied : EarlyRecords.flatten(record).toList()) {
       logicalTime = Math.max(logicalTime, applied.getLogicalTime());
-      if (!applied.getRequestId().isEmpty()) {
-        tables.put(LogView.POSITIONS_BY_REQUEST_ID, Key.of(applied.getRequestId()), position);
-      }
+      new RequestTable(tables, view.site()).addRecord(applied, position);
     }
     LogRetention.indexIfOldest(tables, previous, record);
 

@@ -18,7 +18,6 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.federation.RepeatableWrites;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.proto.LeaseDefault;
@@ -70,17 +69,12 @@ public final class LeaseDefaults {
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
   public void put(LeaseDefault leaseDefault) {
-    calls.call(site.topology().getPrimary(), CATALOG_ID, /* requestId= */ "", PUT, leaseDefault);
+    calls.call(site.topology().getPrimary(), CATALOG_ID, PUT, leaseDefault);
   }
 
   public List<LeaseDefault> list(long organizationId) {
     return calls
-        .call(
-            site.topology().getPrimary(),
-            CATALOG_ID,
-            /* requestId= */ "",
-            LIST,
-            Int64Value.of(organizationId))
+        .call(site.topology().getPrimary(), CATALOG_ID, LIST, Int64Value.of(organizationId))
         .getDefaultsList();
   }
 
@@ -101,13 +95,12 @@ public final class LeaseDefaults {
           Code.NOT_FOUND, "site %s is unknown or retired".formatted(leaseDefault.getSite()));
     }
     requireAccepted(
-        RepeatableWrites.submitOnce(
-            site,
-            Command.newBuilder()
-                .setProjectId(CATALOG_ID)
-                .setRequestId(leaseDefault.getRequestId())
-                .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
-                .build()));
+        site.cluster()
+            .submit(
+                site.newCommand(CATALOG_ID)
+                    .setRequestId(leaseDefault.getRequestId())
+                    .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
+                    .build()));
     return Empty.getDefaultInstance();
   }
 

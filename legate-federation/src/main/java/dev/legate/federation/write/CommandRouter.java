@@ -43,7 +43,7 @@ public final class CommandRouter {
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
-  private final AttemptTracker attempts;
+  private final RemoteAttempts attempts;
   private final Timer forwardTimer;
 
   public CommandRouter(
@@ -53,12 +53,12 @@ public final class CommandRouter {
       SiteCalls calls,
       LeaseSteps leaseSteps,
       ProjectInitializer initializer,
-      AttemptTracker attempts,
+      RemoteAttempts attempts,
       MeterRegistry meters) {
     this.site = site;
     this.links = links;
     this.transport = transport;
-    this.forwarder = new Forwarder(site, calls);
+    this.forwarder = new Forwarder(site, calls, attempts);
     this.leaseSteps = leaseSteps;
     this.initializer = initializer;
     this.attempts = attempts;
@@ -75,7 +75,7 @@ public final class CommandRouter {
       if (command.getRequestId().isEmpty()) {
         stamped.setRequestId(UUID.randomUUID().toString());
       }
-      AttemptTracker.stampAttempt(stamped);
+      RemoteAttempts.stampAttempt(stamped);
       site.cluster().replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
@@ -109,7 +109,7 @@ public final class CommandRouter {
       result = toResult(e);
     }
     if (result.hasRefusal()) {
-      attempts.requireAnswered(projectId, command.getRequestId(), result.getRefusal());
+      attempts.requireAnswered(command, result.getRefusal());
     }
     return result;
   }
@@ -139,6 +139,7 @@ public final class CommandRouter {
           }
         }
         case LEASE_REQUIRED -> acquireScopes(command, refusal.getRequiredScopesList());
+        case ATTEMPT_UNANSWERED -> attempts.settleAttempt(command);
         case PROJECT_UNKNOWN -> Preparation.run(() -> initializer.initializeProject(projectId));
         case UNAVAILABLE -> {
           if (!ReviewNumbers.isExhaustion(refusal) || !tryReserveNumbers(projectId)) {
@@ -162,7 +163,7 @@ public final class CommandRouter {
         || (site.topology().isPrimary() && !owner.equals(command.getForwarding().getSite()));
   }
 
-  /** Returns empty if the lease moved on, or the owner pruned objects that a retry will send. */
+  /** Returns empty if the command must be evaluated at this site again. */
   private Optional<CommandResult> tryForward(Command command, Refusal notOwner) {
     Timer.Sample sample = Timer.start();
     try {
@@ -170,6 +171,10 @@ public final class CommandRouter {
       sample.stop(forwardTimer);
       return Optional.of(result);
     } catch (RefusedException e) {
+      if (e.getCode() == Code.ATTEMPT_UNANSWERED) {
+        attempts.settleAttempt(command);
+        return Optional.empty();
+      }
       if (e.getCode() == Code.NOT_OWNER || e.getCode() == Code.PRUNE_EPOCH_CHANGED) {
         return Optional.empty();
       }

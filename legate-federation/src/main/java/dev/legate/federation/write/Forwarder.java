@@ -3,6 +3,7 @@ package dev.legate.federation.write;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
@@ -26,31 +27,36 @@ final class Forwarder {
       new SiteMethod<>("Forward", Command.parser(), ForwardResult.parser());
 
   /** Ahead of the backlog, behind it, with the missing objects, and after a node failure. */
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MAX_SEND_COUNT = 4;
 
   private final LocalSite site;
   private final SiteCalls calls;
+  private final RemoteAttempts attempts;
 
-  Forwarder(LocalSite site, SiteCalls calls) {
+  Forwarder(LocalSite site, SiteCalls calls, RemoteAttempts attempts) {
     this.site = site;
     this.calls = calls;
+    this.attempts = attempts;
   }
 
   /** Returns the accepted result once this site has applied its record, or throws. */
   CommandResult forward(Command command, String owner) {
     String peer = site.topology().getNextHop(owner);
+    return attempts.runAttempt(command, peer, attempt -> sendCommand(command, peer, attempt));
+  }
+
+  private CommandResult sendCommand(Command command, String peer, Attempt attempt) {
     long projectId = command.getProjectId();
     Command.Builder forwarded = command.toBuilder().clearAttemptId();
     if (!command.hasForwarding()) {
       forwarded.setForwarding(Forwarding.newBuilder().setSite(site.name()));
     }
-    OutgoingCall call = calls.openCall(peer, projectId, command.getAttemptId());
+    OutgoingCall call = calls.openCall(peer, projectId);
     List<String> subjects = listSubjects(command);
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
       CallResponse response =
           call.send(
-              calls.createRequest(
-                  peer, command.getRequestId(), FORWARD, forwarded.build(), subjects),
+              calls.createRequest(peer, attempt, FORWARD, forwarded.build(), subjects),
               forwarded.getObjects().getFilesList());
       ForwardResult result = Messages.parse(ForwardResult.parser(), response.getBody());
       if (result.hasAccepted()) {

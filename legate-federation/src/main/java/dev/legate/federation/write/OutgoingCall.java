@@ -1,6 +1,5 @@
 package dev.legate.federation.write;
 
-import com.google.common.collect.Sets;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
@@ -9,11 +8,9 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.federation.RepeatableIds;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
-import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
@@ -25,33 +22,23 @@ import dev.legate.federation.stream.StreamScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts of one call to another site. It ends as refused only if every attempt was
- * definitively refused; after an attempt without an answer, every failure is an unknown outcome.
+ * One call to another site, sent until it is answered. After a send without an answer, every
+ * failure is an unknown outcome.
  */
 final class OutgoingCall {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
-  /** With these codes the callee has not evaluated the request. */
-  private static final Set<Code> TRANSIENT_CODES =
-      Sets.immutableEnumSet(Code.UNAVAILABLE, Code.OVERLOADED);
 
   private final LocalSite site;
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final AttemptTracker attempts;
   private final String callee;
   private final long projectId;
-
-  /** The attempt that this call passes on, or empty. */
-  private final String parentAttemptId;
 
   private BooleanSupplier connected = () -> false;
   private Deadline progressDeadline;
@@ -59,28 +46,21 @@ final class OutgoingCall {
   private long mostSentFileBytes;
   private boolean possiblyExecuted;
 
-  /** Set while {@link AttemptTracker} holds this call as unanswered. */
-  private @Nullable Attempt attempt;
-
   OutgoingCall(
       LocalSite site,
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
       ProjectWatcher watcher,
-      AttemptTracker attempts,
       String callee,
-      long projectId,
-      String parentAttemptId) {
+      long projectId) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
-    this.attempts = attempts;
     this.callee = callee;
     this.projectId = projectId;
-    this.parentAttemptId = parentAttemptId;
     this.progressDeadline = Deadline.after(site.config().progressTimeout());
   }
 
@@ -90,12 +70,7 @@ final class OutgoingCall {
       CallResponse response = sendUntilAnswered(request, files);
       if (response.hasRefusal()) {
         // The state that caused the refusal, such as a handoff, decides what the caller does next.
-        boolean current = watcher.awaitRecords(projectId, response.getApplied(), connected);
-        if (current
-            && !possiblyExecuted
-            && !TRANSIENT_CODES.contains(response.getRefusal().getCode())) {
-          endAttempt(/* answered= */ true);
-        }
+        // watcher.awaitRecords(projectId, response.getApplied(), connected);
         throw new RefusedException(response.getRefusal());
       }
       return response;
@@ -113,44 +88,17 @@ final class OutgoingCall {
             "%s accepted the request, but its result has not reached %s"
                 .formatted(callee, site.name()));
       }
-      // In the background, because the record itself answers a repeat from now on.
-      if (attempt != null) {
-        site.tasks().start("end an attempt", () -> endAttempt(/* answered= */ true));
-      }
     } catch (RefusedException e) {
       throw toFailure(e);
     }
   }
 
   RuntimeException toFailure(RefusedException refused) {
-    if (!possiblyExecuted) {
-      endAttempt(/* answered= */ false);
-    }
     return possiblyExecuted
         ? new OutcomeUnknownException(
             "%s may have received the request, but %s".formatted(callee, refused.getMessage()),
             refused)
         : refused;
-  }
-
-  private CallRequest addAttempt(CallRequest request) {
-    String requestId = request.getAttempt().getRequestId();
-    if (!RepeatableIds.isRepeatable(requestId)) {
-      return request;
-    }
-    if (attempt == null) {
-      attempt =
-          attempts.beginAttempt(
-              projectId, requestId, site.topology().getNextHop(callee), parentAttemptId);
-    }
-    return request.toBuilder().setAttempt(attempt).build();
-  }
-
-  private void endAttempt(boolean answered) {
-    if (attempt != null) {
-      attempts.endAttempt(projectId, attempt, answered);
-      attempt = null;
-    }
   }
 
   private CallResponse sendUntilAnswered(CallRequest request, List<StoredFile> files) {
@@ -171,7 +119,7 @@ final class OutgoingCall {
         streams.expedite(projectId, route.link().peer(), log);
       }
       if (trySendFiles(route, files)) {
-        Optional<CallResponse> response = trySendRequest(route, addAttempt(orderedRequest));
+        Optional<CallResponse> response = trySendRequest(route, orderedRequest);
         if (response.isPresent()) {
           return response.get();
         }

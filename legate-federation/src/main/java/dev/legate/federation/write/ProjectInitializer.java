@@ -50,12 +50,7 @@ public final class ProjectInitializer {
   }
 
   public void initializeProject(long projectId) {
-    calls.call(
-        site.topology().getPrimary(),
-        projectId,
-        /* requestId= */ "",
-        INITIALIZE,
-        Empty.getDefaultInstance());
+    calls.call(site.topology().getPrimary(), projectId, INITIALIZE, Empty.getDefaultInstance());
   }
 
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */

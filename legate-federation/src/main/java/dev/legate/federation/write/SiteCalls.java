@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
@@ -16,7 +17,6 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.MethodTable;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.federation.proto.Attempt;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.LocalSite;
@@ -46,7 +46,6 @@ public final class SiteCalls {
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
   private final ProjectWatcher watcher;
-  private final AttemptTracker attempts;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
@@ -54,14 +53,12 @@ public final class SiteCalls {
       SiteTransport transport,
       StreamScheduler streams,
       EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher,
-      AttemptTracker attempts) {
+      ProjectWatcher watcher) {
     this.site = site;
     this.transport = transport;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
     this.watcher = watcher;
-    this.attempts = attempts;
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
     transport.register(
@@ -78,9 +75,15 @@ public final class SiteCalls {
   /** See {@link dev.legate.federation.Federation#call}. */
   @CanIgnoreReturnValue
   public <Q extends Message, R extends Message> R call(
+      String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
+    return call(callee, projectId, Attempt.getDefaultInstance(), method, request, subjects);
+  }
+
+  /** Makes a call whose handler can no longer write once {@code attempt} is canceled. */
+  public <Q extends Message, R extends Message> R call(
       String callee,
       long projectId,
-      String requestId,
+      Attempt attempt,
       SiteMethod<Q, R> method,
       Q request,
       String... subjects) {
@@ -88,18 +91,18 @@ public final class SiteCalls {
         transport.sendToLocalHolder(
             projectId,
             START_CALL,
-            createRequest(callee, requestId, method, request, List.of(subjects)));
+            createRequest(callee, attempt, method, request, List.of(subjects)));
     return Messages.parse(method.responseParser(), body.getValue());
   }
 
   /** Returns when each site has applied what the other had of the project. */
   public void synchronize(String callee, long projectId, String... subjects) {
-    call(callee, projectId, /* requestId= */ "", SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
+    call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
   }
 
   CallRequest createRequest(
       String callee,
-      String requestId,
+      Attempt attempt,
       SiteMethod<?, ?> method,
       Message request,
       List<String> subjects) {
@@ -109,21 +112,12 @@ public final class SiteCalls {
         .setCaller(site.name())
         .setCallee(callee)
         .addAllSubjects(subjects)
-        .setAttempt(Attempt.newBuilder().setRequestId(requestId))
+        .setAttempt(attempt)
         .build();
   }
 
-  OutgoingCall openCall(String callee, long projectId, String parentAttemptId) {
-    return new OutgoingCall(
-        site,
-        transport,
-        streams,
-        earlyDelivery,
-        watcher,
-        attempts,
-        callee,
-        projectId,
-        parentAttemptId);
+  OutgoingCall openCall(String callee, long projectId) {
+    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -131,7 +125,7 @@ public final class SiteCalls {
       return methods.dispatch(
           request.getMethod(), request.getCaller(), projectId, request.getBody());
     }
-    OutgoingCall call = openCall(request.getCallee(), projectId, request.getAttempt().getId());
+    OutgoingCall call = openCall(request.getCallee(), projectId);
     CallResponse response = call.send(request, List.of());
     call.awaitRecords(response.getApplied());
     return response.getBody();
@@ -153,8 +147,7 @@ public final class SiteCalls {
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
       response.setBody(
-          attempts.serveAttempt(
-              projectId, request.getAttempt(), () -> runOrRelay(projectId, request)));
+          RemoteAttempts.serveAttempt(request.getAttempt(), () -> runOrRelay(projectId, request)));
     } catch (RefusedException e) {
       response.setRefusal(e.getRefusal());
     }

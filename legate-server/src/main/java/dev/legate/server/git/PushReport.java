@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;
@@ -54,8 +55,10 @@ final class PushReport {
     return rejectionsByName.isEmpty();
   }
 
-  boolean hasRefusal() {
-    return rejectionsByName.values().stream().anyMatch(reason -> !reason.equals(OUTCOME_UNKNOWN));
+  Optional<String> findRefusal() {
+    return rejectionsByName.values().stream()
+        .filter(reason -> !reason.equals(OUTCOME_UNKNOWN))
+        .findFirst();
   }
 
   /** Reports each refusal as an unknown outcome, because it may not hold for a copy of the push. */
@@ -64,7 +67,7 @@ final class PushReport {
         reason.equals(OUTCOME_UNKNOWN)
             ? reason
             : OUTCOME_UNKNOWN
-                + ": Git may have sent this push twice, and this attempt failed: "
+                + ": another attempt of this push may take effect, but this one failed: "
                 + reason);
   }
 
@@ -89,7 +92,8 @@ final class PushReport {
   }
 
   private void writeStatuses(OutputStream output) throws IOException {
-    if (!request.capabilities().contains("report-status")) {
+    if (!request.capabilities().contains("report-status")
+        && !request.capabilities().contains(PushClient.REPORT_STATUS_V2)) {
       return;
     }
     PacketLineOut packets = PacketLines.newWriter(output);

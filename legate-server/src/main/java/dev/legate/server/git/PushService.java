@@ -4,6 +4,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
@@ -23,6 +24,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -30,10 +33,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 /** Serves {@code git-receive-pack} on any transport, on a node that holds the project. */
 public final class PushService {
   private static final String CAPABILITIES =
-      "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options "
-          + PacketLines.OBJECT_FORMAT
-          + " "
-          + PacketLines.AGENT;
+      "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options ";
 
   /** Git reads the response only after it has sent its whole pack, even a refused one. */
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
@@ -48,7 +48,6 @@ public final class PushService {
   private final DefaultBranches defaultBranches;
   private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
-  private final PushAttempts attempts;
   private final Admission admission;
   private final Timer acceptedPushes;
   private final Timer rejectedPushes;
@@ -69,23 +68,25 @@ public final class PushService {
     this.defaultBranches = defaultBranches;
     this.listings = listings;
     this.admission = admission;
-    attempts = new PushAttempts(cluster, federation);
     acceptedPushes = createTimer(meters, "accepted");
     rejectedPushes = createTimer(meters, "rejected");
   }
 
   /** Writes the refs that a client can push to, which excludes review refs. Does not flush. */
-  public void advertise(ProjectAccess access, OutputStream output) throws IOException {
+  public void advertise(ProjectAccess access, PushClient client, OutputStream output)
+      throws IOException {
     access.require(Permission.WRITE);
     RefListing listing;
     List<ObjectId> knownIds;
+    long generation;
     try (ProjectHandle project = cluster.read(access.projectId())) {
-      attempts.noteAdvertisement(access, project.view());
+      generation = project.view().requests().getGeneration(access.principal().id());
       listing = listings.get(project);
       knownIds =
           formerTips.list(project, RefNames.BRANCH_PREFIX + access.project().getDefaultBranch());
     }
-    listing.writePushAdvertisement(CAPABILITIES, knownIds, output);
+    listing.writePushAdvertisement(
+        CAPABILITIES + client.encodeGeneration(generation), knownIds, output);
   }
 
   /**
@@ -109,25 +110,30 @@ public final class PushService {
     }
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);
-    boolean canRefuseCopies = !origin.mayBeRepeat();
+    Optional<RepeatablePush> repeatable =
+        origin
+            .client()
+            .decodeGeneration(request.capabilities())
+            .map(generation -> new RepeatablePush(push, generation, cluster, federation));
+    Function<Command, CommandResult> executor =
+        repeatable.isPresent() ? repeatable.get()::executePart : federation::execute;
+    boolean canCommit = true;
     try {
       runOptimistically(
           access.projectId(),
-          !request.mayUploadReview() && !origin.mayBeRepeat(),
+          !request.mayUploadReview(),
           input,
-          project -> checkAndSubmit(push, project, input, output));
+          project -> checkAndSubmit(push, executor, project, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       // Refusing the copies takes a commit, which would add to an overload or wait a second time.
-      canRefuseCopies &= e.getCode() != Code.OVERLOADED && e.getCode() != Code.UNAVAILABLE;
+      canCommit = e.getCode() != Code.OVERLOADED && e.getCode() != Code.UNAVAILABLE;
       if (!request.listTips().isEmpty()) {
         discardRest(input);
       }
     }
-    if (origin.clientRepeats()
-        && report.hasRefusal()
-        && !(canRefuseCopies && attempts.tryRefuseCopies(push))) {
-      report.markRefusalsUnknown();
+    if (repeatable.isPresent()) {
+      repeatable.get().settleReport(canCommit);
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     federation.noteUserActivity(access.projectId(), access.principal().login());
@@ -158,7 +164,11 @@ public final class PushService {
   }
 
   private void checkAndSubmit(
-      IncomingPush push, ProjectHandle project, InputStream pack, OutputStream output)
+      IncomingPush push,
+      Function<Command, CommandResult> executor,
+      ProjectHandle project,
+      InputStream pack,
+      OutputStream output)
       throws IOException {
     PushRequest request = push.request();
     List<ObjectId> tips = request.listTips();
@@ -172,7 +182,7 @@ public final class PushService {
       if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
         return;
       }
-      Command.Builder template = attempts.createCommand(push, project.view());
+      Command.Builder template = push.access().newCommand(push.origin().requestId());
       if (quarantine != null) {
         template.setObjects(quarantine.payload());
       }
@@ -180,7 +190,7 @@ public final class PushService {
       // No HTTP proxy repeats a request once its response has begun.
       output.flush();
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
-      new PushOperation(federation::execute, template.build(), request.isAtomic(), reporter)
+      new PushOperation(executor, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);
     }
   }

@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import com.google.common.base.Strings;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -60,7 +59,7 @@ final class SmartHttpRoutes {
     if (service.equals(UPLOAD_PACK)) {
       fetches.advertise(request.access(), version, /* stateless= */ true, output);
     } else {
-      pushes.advertise(request.access(), output);
+      pushes.advertise(request.access(), getClient(request), output);
     }
   }
 
@@ -79,7 +78,7 @@ final class SmartHttpRoutes {
     try (InputStream input = openRequest(request, RECEIVE_PACK)) {
       pushes.receive(
           request.access(),
-          createOrigin(request),
+          new PushOrigin(request.traceId(), request.baseUrl(), getClient(request)),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
@@ -87,17 +86,8 @@ final class SmartHttpRoutes {
     }
   }
 
-  /**
-   * Git sends a push on the connection of the advertisement. If that breaks before the response
-   * begins, libcurl silently sends the push again on a new one.
-   */
-  private static PushOrigin createOrigin(RequestContext request) {
-    boolean clientRepeats = Strings.nullToEmpty(request.http().userAgent()).startsWith("git/");
-    return new PushOrigin(
-        request.traceId(),
-        request.baseUrl(),
-        clientRepeats,
-        clientRepeats && request.startsConnection());
+  private static PushClient getClient(RequestContext request) {
+    return PushClient.ofUserAgent(request.http().userAgent());
   }
 
   private static ProtocolVersion getVersion(RequestContext request) {

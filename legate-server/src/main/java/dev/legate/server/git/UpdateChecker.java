@@ -2,14 +2,12 @@ package dev.legate.server.git;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.git.PushRequest.RefCommand;
 import dev.legate.server.review.ReviewUploads;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
@@ -19,7 +17,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
-/** Checks pushed refs against what the state machine cannot see: objects and the connection. */
+/** Checks pushed refs against what the state machine cannot see: objects. */
 final class UpdateChecker {
 
   private final IncomingPush push;
@@ -40,9 +38,6 @@ final class UpdateChecker {
       for (RefCommand command : push.request().commands()) {
         try {
           RefUpdate.Builder update = checkObjects(walk, command);
-          if (push.origin().mayBeRepeat()) {
-            requireNotApplied(update);
-          }
           if (!command.isDeletion()) {
             uploads
                 .prepareUpload(
@@ -61,20 +56,6 @@ final class UpdateChecker {
       }
     }
     return updates;
-  }
-
-  /** The old ID alone would admit a repeat if somebody has reverted the first attempt. */
-  private void requireNotApplied(RefUpdate.Builder update) {
-    long sinceMillis = Instant.now().minus(PushAttempts.REPEAT_WINDOW).toEpochMilli();
-    for (RefHistoryEntry entry : view.refs().listHistorySince(update.getName(), sinceMillis)) {
-      if (entry.getUser().equals(push.access().principal().login())
-          && entry.getOldId().equals(update.getOldId())
-          && entry.getNewId().equals(update.getNewId())) {
-        throw new RefusedException(
-            Code.CONFLICT,
-            "you made the same update at " + Instant.ofEpochMilli(entry.getTimeMillis()));
-      }
-    }
   }
 
   /** Returns the update for {@code command}, or throws its refusal. */

@@ -53,6 +53,8 @@ public final class HttpError extends RuntimeException {
               PROJECT_UNKNOWN,
               PRUNE_EPOCH_CHANGED,
               STREAM_GAP,
+              ATTEMPT_UNANSWERED,
+              ATTEMPT_CANCELED,
               STREAM_FAULT ->
               503;
           case INTERNAL_ERROR, UNRECOGNIZED -> 500;

@@ -101,8 +101,7 @@ final class ProxyExchange {
             .setContentLength(length)
             .setTraceId(request.traceId())
             .setClientAddress(request.clientAddress())
-            .setBaseUrl(request.baseUrl())
-            .setStartsConnection(request.startsConnection());
+            .setBaseUrl(request.baseUrl());
     for (String name : Collections.list(http.getHeaderNames())) {
       if (!NodeProxy.CONNECTION_HEADERS.contains(name)) {
         for (String value : Collections.list(http.getHeaders(name))) {

@@ -110,10 +110,6 @@ final class ProxyReceiver {
 
   private static RequestOrigin toOrigin(ProxyRequestHead head) {
     return new RequestOrigin(
-        head.getTraceId(),
-        head.getClientAddress(),
-        head.getBaseUrl(),
-        head.getStartsConnection(),
-        /* proxied= */ true);
+        head.getTraceId(), head.getClientAddress(), head.getBaseUrl(), /* proxied= */ true);
   }
 }

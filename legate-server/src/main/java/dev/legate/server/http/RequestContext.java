@@ -9,7 +9,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.federation.RepeatableIds;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;
@@ -90,11 +90,6 @@ public final class RequestContext {
 
   public String clientAddress() {
     return origin.clientAddress();
-  }
-
-  /** Returns whether this is known to be the first request on the client's connection. */
-  public boolean startsConnection() {
-    return origin.startsConnection();
   }
 
   /** Returns the token that this session's forms must send, or "" without a session. */

@@ -17,10 +17,9 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewDraftOrBuilder;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.review.PublishedDrafts;
 import dev.legate.core.review.ReviewLimits;
-import dev.legate.federation.RepeatableIds;
-import dev.legate.federation.RepeatableWrites;
 import dev.legate.server.auth.ProjectAccess;
 import java.util.List;
 import java.util.Optional;
@@ -174,7 +173,7 @@ public final class DraftService {
           store.read(
               access.projectId(),
               snapshot ->
-                  RepeatableWrites.isApplied(snapshot.project().local(), requestId)
+                  snapshot.project().requests().hasLocalWrite(requestId)
                       ? Optional.empty()
                       : Optional.of(
                           new DraftRow(

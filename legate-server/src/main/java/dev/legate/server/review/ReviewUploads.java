@@ -155,7 +155,11 @@ public final class ReviewUploads {
       case CLOSED -> "closed";
       case MERGED -> "merged";
       case MERGE_PENDING -> "has a pending merge";
-      case UNCHANGED, UNRECOGNIZED -> "unchanged";
+      case UNCHANGED, UNRECOGNIZED ->
+          result.getOutdatedUpload()
+              ? "stays at revision %d (to return to this earlier commit, amend it)"
+                  .formatted(result.getRevision())
+              : "unchanged";
     };
   }
 }

@@ -14,6 +14,7 @@ import dev.legate.server.auth.proto.Credential;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
+import dev.legate.server.git.PushClient;
 import dev.legate.server.git.PushOrigin;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
@@ -110,16 +111,12 @@ final class GitSessions {
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
       if (session.getPush()) {
-        git.pushes().advertise(access, output);
+        git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
         output.flush();
         git.pushes()
             .receive(
                 access,
-                new PushOrigin(
-                    session.getRequestId(),
-                    baseUrl,
-                    /* clientRepeats= */ false,
-                    /* mayBeRepeat= */ false),
+                new PushOrigin(session.getRequestId(), baseUrl, PushClient.NOT_REPEATING),
                 input,
                 output);
       } else {

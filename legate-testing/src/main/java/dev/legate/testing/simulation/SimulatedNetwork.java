@@ -67,6 +67,10 @@ final class SimulatedNetwork {
     }
   }
 
+  void healRoutes() {
+    cutRoutes.clear();
+  }
+
   /** Drops the messages of an incarnation that the handshake has fenced. */
   void dropMessages(SimulatedSite site) {
     messages.removeIf(message -> message.route().touches(site));

@@ -1,20 +1,30 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.Attempts;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.PushOutcome;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.ref.RefNames;
-import java.util.LinkedHashMap;
+import dev.legate.core.proto.RequestStep;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RequestView;
+import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's write, routed to the owner and retried under the same request ID. */
 final class SimulatedRequest {
-  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int MAX_HOP_COUNT = 6;
+
+  /** A callee's confirmation, which holds once the entry site has the callee's records. */
+  private record Cancellation(String attemptId, VersionVector calleeApplied) {}
 
   private final Installation installation;
   private final SimulatedNetwork network;
@@ -22,13 +32,14 @@ final class SimulatedRequest {
   private final Command command;
   private final HandoffPolicy.Mode handoffMode;
 
-  /** Each forward supersedes the unanswered ones at its site, as under an idempotency key. */
-  private final boolean repeatable;
+  /** Of a request that is not repeatable, and so has no row in the request table. */
+  private final List<SimulatedSite> unansweredCallees = new ArrayList<>();
 
-  private final Map<String, SimulatedSite> ownersByUnansweredId = new LinkedHashMap<>();
-  private @Nullable SimulatedSite lastOwner;
+  private @Nullable Cancellation cancellation;
+  private @Nullable CommandResult pendingRefusal;
+  private @Nullable CommandResult answer;
+  private int hopCount;
   private int attemptCount;
-  private int forwardCount;
   private boolean finished;
 
   SimulatedRequest(
@@ -36,14 +47,12 @@ final class SimulatedRequest {
       SimulatedNetwork network,
       SimulatedSite entrySite,
       Command command,
-      HandoffPolicy.Mode handoffMode,
-      boolean repeatable) {
+      HandoffPolicy.Mode handoffMode) {
     this.installation = installation;
     this.network = network;
     this.entrySite = entrySite;
     this.command = command;
     this.handoffMode = handoffMode;
-    this.repeatable = repeatable;
   }
 
   SimulatedSite entrySite() {
@@ -58,73 +67,104 @@ final class SimulatedRequest {
     return finished;
   }
 
+  /** Leaves the outcome unknown. Messages in flight may still arrive. */
+  void abandon() {
+    finished = true;
+  }
+
+  /** Returns what the client was told, or empty while the outcome is unknown. */
+  Optional<CommandResult> findAnswer() {
+    return Optional.ofNullable(answer);
+  }
+
   /** Starts an attempt at the entry site. Earlier attempts may still be in flight. */
   void startAttempt() {
     if (finished || entrySite.isRecovering()) {
       return;
     }
-    if (lastOwner != null && isUploadInDoubt()) {
-      forward(lastOwner);
-    } else {
-      handleResult(evaluate(entrySite, command.toBuilder()));
+    if (cancellation != null
+        && VersionVectors.covers(entrySite.getApplied(), cancellation.calleeApplied())) {
+      executeStep(RequestStep.newBuilder().setEndAttemptId(cancellation.attemptId()));
+      cancellation = null;
     }
-  }
-
-  /**
-   * The site that evaluates an upload depends on which reviews match, and so can change without a
-   * handoff that would carry the request ID along. Such a request must not move while in doubt.
-   */
-  private boolean isUploadInDoubt() {
-    return !ownersByUnansweredId.isEmpty()
-        && command.getPush().getUpdatesList().stream()
-            .anyMatch(update -> RefNames.isUpload(update.getName()));
+    if (pendingRefusal != null) {
+      settleRefusal(pendingRefusal);
+    } else if (unansweredCallees.isEmpty()) {
+      handleResult(evaluate(entrySite, command.toBuilder()));
+    } else {
+      forward(unansweredCallees.getFirst());
+    }
   }
 
   private void forward(SimulatedSite owner) {
-    lastOwner = owner;
-    List<String> supersededIds =
-        ownersByUnansweredId.entrySet().stream()
-            .filter(entry -> repeatable && entry.getValue().equals(owner))
-            .map(Map.Entry::getKey)
-            .toList();
-    String attemptId = command.getRequestId() + "/" + forwardCount++;
-    ownersByUnansweredId.put(attemptId, owner);
-    Runnable handler = () -> answerForward(owner, attemptId, supersededIds);
-    network.sendCallMessage(
-        new SimulatedNetwork.Route(entrySite, owner),
-        repeatable ? () -> admitForward(owner, supersededIds, handler) : handler);
-  }
-
-  /** The handler runs some steps after the arrival, so a later attempt can overtake it. */
-  private void admitForward(SimulatedSite owner, List<String> supersededIds, Runnable handler) {
-    installation.execute(
-        owner,
-        Command.newBuilder()
-            .setLocalWrite(
-                new Attempts(owner.view()).planSupersession(supersededIds, startMillis())));
-    network.sendCallMessage(new SimulatedNetwork.Route(entrySite, owner), handler);
-  }
-
-  private void answerForward(SimulatedSite owner, String attemptId, List<String> supersededIds) {
-    if (owner.isRecovering()
-        || installation.isRetired(entrySite)
-        || installation.isRetired(owner)) {
+    if (!RequestView.isRepeatable(command)) {
+      unansweredCallees.add(owner);
+      sendForward(owner, /* attemptId= */ "");
       return;
     }
-    CommandResult result =
-        evaluate(
-            owner,
-            command.toBuilder()
-                .setAttemptId(attemptId)
-                .setForwarding(Commands.createForwarding(entrySite.name(), handoffMode)));
-    network.sendCallMessage(
-        new SimulatedNetwork.Route(owner, entrySite),
-        () -> {
-          ownersByUnansweredId.remove(attemptId);
-          if (result.getRefusal().getCode() != Code.UNAVAILABLE) {
-            supersededIds.forEach(ownersByUnansweredId::remove);
+    Attempt.Builder attempt =
+        Attempt.newBuilder()
+            .setId(command.getRequestId() + "/" + attemptCount++)
+            .setRequestId(command.getRequestId())
+            .setCallee(owner.name());
+    CommandResult result = executeStep(RequestStep.newBuilder().setBeginAttempt(attempt));
+    if (result.hasRefusal() || result.getSequence() > 0) {
+      handleResult(result);
+    } else {
+      sendForward(owner, attempt.getId());
+    }
+  }
+
+  private void sendForward(SimulatedSite owner, String attemptId) {
+    sendCommand(
+        owner,
+        command.toBuilder()
+            .setAttemptId(attemptId)
+            .setForwarding(Commands.createForwarding(entrySite.name(), handoffMode)),
+        (result, _) -> {
+          if (result.getRefusal().getCode() == Code.ATTEMPT_CANCELED) {
+            return;
           }
-          handleResult(result);
+          unansweredCallees.remove(owner);
+          if (!attemptId.isEmpty() && result.getSequence() == 0) {
+            executeStep(RequestStep.newBuilder().setEndAttemptId(attemptId));
+          }
+          // The answer to a push waits for the record, which a later call finds.
+          if (!command.hasPushPart() || result.getSequence() == 0) {
+            handleResult(result);
+          }
+        });
+  }
+
+  /** Returns false if the request has no unanswered attempt. */
+  @CanIgnoreReturnValue
+  private boolean sendCancellation() {
+    Optional<Attempt> unanswered = entrySite.view().requests().findUnanswered(command);
+    unanswered.ifPresent(attempt ->
+        sendCommand(
+            installation.getSite(attempt.getCallee()),
+            command.toBuilder()
+                .setAttemptId(attempt.getId())
+                .setRequestStep(RequestStep.newBuilder().setCloseWithReason("canceled")),
+            (_, applied) -> cancellation = new Cancellation(attempt.getId(), applied)));
+    return unanswered.isPresent();
+  }
+
+  private void sendCommand(
+      SimulatedSite callee,
+      Command.Builder sent,
+      BiConsumer<CommandResult, VersionVector> onReply) {
+    var route = new SimulatedNetwork.Route(entrySite, callee);
+    network.sendCallMessage(
+        route,
+        () -> {
+          if (!callee.isRecovering()
+              && !installation.isRetired(entrySite)
+              && !installation.isRetired(callee)) {
+            CommandResult result = evaluate(callee, sent);
+            VersionVector applied = callee.getApplied();
+            network.sendCallMessage(route.reverse(), () -> onReply.accept(result, applied));
+          }
         });
   }
 
@@ -140,22 +180,54 @@ final class SimulatedRequest {
   }
 
   private void handleResult(CommandResult result) {
-    if (finished || !result.hasRefusal()) {
-      finished = true;
+    if (finished) {
       return;
     }
     Refusal refusal = result.getRefusal();
     boolean retryable =
         refusal.getCode() == Code.NOT_OWNER || refusal.getCode() == Code.LEASE_REQUIRED;
-    if (!retryable || isUploadInDoubt() || ++attemptCount >= MAX_ATTEMPT_COUNT) {
+    if (!result.hasRefusal()) {
+      finishWith(result);
+    } else if (!unansweredCallees.isEmpty()) {
       finished = true;
-      // With an attempt unanswered, the client is told "outcome unknown" instead.
-      if (ownersByUnansweredId.isEmpty()) {
-        installation.ledger().addRefusal(command.getRequestId());
-      }
+    } else if (refusal.getCode() == Code.ATTEMPT_UNANSWERED) {
+      sendCancellation();
+    } else if (!retryable || ++hopCount >= MAX_HOP_COUNT) {
+      settleRefusal(result);
     } else if (refusal.getCode() == Code.NOT_OWNER
         && !refusal.getOwner().equals(entrySite.name())) {
       forward(installation.getSite(refusal.getOwner()));
     }
+  }
+
+  /** Answers with {@code refused} once no other attempt can take effect, unless one has. */
+  private void settleRefusal(CommandResult refused) {
+    pendingRefusal = refused;
+    if (command.hasPushPart()) {
+      executeStep(RequestStep.newBuilder().setCloseWithReason(command.getRequestId()));
+    }
+    if (!sendCancellation()) {
+      ProjectView view = entrySite.view();
+      Optional<CommandResult> applied =
+          command.hasPushPart()
+              ? view.requests().getPushOutcome(command).getAppliedPartsList().stream()
+                  .map(PushOutcome.AppliedPart::getResult)
+                  .findFirst()
+              : view.log().findResult(command.getRequestId());
+      finishWith(applied.orElse(refused));
+    }
+  }
+
+  private void finishWith(CommandResult result) {
+    finished = true;
+    answer = result;
+    if (result.hasRefusal()) {
+      installation.ledger().addRefusal(command.getRequestId());
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private CommandResult executeStep(RequestStep.Builder step) {
+    return installation.execute(entrySite, command.toBuilder().setRequestStep(step)).result();
   }
 }

@@ -6,6 +6,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
@@ -148,17 +149,14 @@ public final class Simulation {
     Command command =
         workload
             .createUserCommand(site.view(), unreachableSites)
-            .setRequestId("request-" + timeMillis)
+            .setRequestId(
+                timeMillis % 2 == 0
+                    ? RepeatableIds.deriveId("key-" + timeMillis)
+                    : "request-" + timeMillis)
             .setTimeMillis(timeMillis)
             .build();
     SimulatedRequest request =
-        new SimulatedRequest(
-            installation,
-            network,
-            site,
-            command,
-            handoffMode,
-            /* repeatable= */ timeMillis % 2 == 0);
+        new SimulatedRequest(installation, network, site, command, handoffMode);
     requests.add(request);
     request.startAttempt();
   }

@@ -72,12 +72,9 @@ class NodeLifecycleTest {
       String commitId = git.commitFile("node.txt", node.name(), "Name a node");
       String url = node.remoteUrl(user, project);
       try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
-        var repeated =
-            git.tryRun(
-                "push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main");
+        git.run("push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main");
 
         assertThat(proxy.countPushes()).isEqualTo(2);
-        assertThat(repeated.stderr()).contains("outcome unknown");
       }
       assertThat(git.listRemoteRefs(url)).containsEntry("refs/heads/main", commitId);
       assertThat(git.tryRun("push", url, ":main").stderr())
@@ -86,11 +83,7 @@ class NodeLifecycleTest {
 
       try (var proxy =
           new ResponseDroppingProxy(node.url(), () -> git.run("push", url, ":topic"))) {
-        var repeated =
-            git.tryRun(
-                "push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main:topic");
-
-        assertThat(repeated.stderr()).contains("outcome unknown", "you made the same update");
+        git.run("push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main:topic");
       }
       assertThat(git.listRemoteRefs(url))
           .as("the repeat does not undo a later deletion")

@@ -2,6 +2,7 @@ package dev.legate.testing.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -14,9 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stock Git behind a proxy that does not tell which requests start a client's connection. */
+/** Stock Git behind a proxy that loses responses and delays requests. */
 class ProxiedPushTest {
-  private static final String FORWARDED_FOR = "X-Forwarded-For: 127.0.0.1";
 
   private final TestCluster cluster = TestCluster.shared();
   private final TestUser user = cluster.createUser("jonas");
@@ -32,10 +32,10 @@ class ProxiedPushTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"main", ":frankfurt/topic"})
-  void reportsRepeatOfAppliedPushAsUnknown(String refspec) throws IOException {
-    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {}, FORWARDED_FOR)) {
-      assertThat(pushThrough(proxy, refspec)).contains("outcome unknown");
+  @ValueSource(strings = {"main", ":frankfurt/topic", "HEAD:refs/for/main"})
+  void acknowledgesRepeatOfAppliedPush(String refspec) throws IOException {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, refspec)).contains("To http").doesNotContain("rejected");
       assertThat(proxy.countPushes()).isEqualTo(2);
     }
   }
@@ -45,8 +45,7 @@ class ProxiedPushTest {
     cluster.awaitConvergence();
     cluster.cutLinkOneWay(cluster.primary(), cluster.replica());
     String output;
-    try (var proxy =
-        new ResponseDroppingProxy(cluster.replica().node(0).url(), () -> {}, FORWARDED_FOR)) {
+    try (var proxy = new ResponseDroppingProxy(cluster.replica().node(0).url(), () -> {})) {
       output = pushThrough(proxy, "main");
     } finally {
       cluster.healLink();
@@ -62,11 +61,13 @@ class ProxiedPushTest {
   @Test
   void refusalHoldsForDelayedCopyButNotForNewPush() throws IOException {
     String refspec = "main:frankfurt/topic/nested";
-    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {}, FORWARDED_FOR)) {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
       assertThat(pushThrough(proxy, refspec))
           .contains("remote rejected")
           .doesNotContain("outcome unknown");
       git.run("push", node.remoteUrl(cluster.admin(), project), ":frankfurt/topic");
+
+      git.run("push", "origin", "main:frankfurt/other");
 
       assertThat(proxy.replayFirstPush()).contains("ng refs/heads/frankfurt/topic/nested");
       assertThat(git.listRemoteRefs("origin"))
@@ -75,21 +76,93 @@ class ProxiedPushTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {FORWARDED_FOR, "Connection: close"})
-  void reportsOrdinaryRefusalAsRefusal(String header) {
+  @Test
+  void reportsOrdinaryRefusalAsRefusal() {
     for (int i = 0; i < 2; i++) {
-      assertThat(git.tryRun("-c", "http.extraHeader=" + header, "push", "origin", ":main").stderr())
+      assertThat(git.tryRun("push", "origin", ":main").stderr())
           .contains("remote rejected", "protected")
           .doesNotContain("outcome unknown");
     }
   }
 
+  @Test
+  void delayedCopyDoesNotUndoRevertButNewPushDoes() throws IOException {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
+      for (int i = 0; i < 2; i++) {
+        git.run("push", "origin", ":frankfurt/new");
+        git.run("push", "--dry-run", "origin", "main:frankfurt/new");
+
+        assertThat(proxy.replayFirstPush()).contains("ok refs/heads/frankfurt/new");
+        assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/new");
+        git.run("push", "origin", "main:frankfurt/new");
+        assertThat(git.listRemoteRefs("origin")).containsKey("refs/heads/frankfurt/new");
+      }
+    }
+  }
+
+  @Test
+  void acknowledgesRepeatOfPushWithTwoOwners() throws IOException {
+    cluster.awaitConvergence();
+    try (var proxy = new ResponseDroppingProxy(cluster.replica().node(0).url(), () -> {})) {
+      git.run("push", formatUrl(proxy), "main", "main:bangalore/topic");
+
+      assertThat(proxy.countPushes()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesPushWhoseEarlierRunLostItsReply() {
+    cluster.awaitConvergence();
+    String url = cluster.replica().remoteUrl(user, project);
+    cluster.cutLinkOneWay(cluster.primary(), cluster.replica());
+    assertThat(git.tryRun("push", url, ":main").stderr()).contains("remote rejected");
+    cluster.recoverFromFaults();
+
+    assertThat(git.tryRun("push", url, ":main").stderr())
+        .contains("protected")
+        .doesNotContain("outcome unknown");
+  }
+
+  @Test
+  void runsEqualPushesAgainWhileGenerationsWrapAround() {
+    // Unlike a URL with credentials, a helper makes Git ask for the advertisement twice.
+    git.run(
+        "config",
+        "credential.helper",
+        "!f() { echo username=%s; echo password=%s; }; f".formatted(user.login(), user.token()));
+    git.run("remote", "set-url", "origin", node.url() + "/" + project.fullName());
+
+    for (int i = 0; i < 7; i++) {
+      assertThat(git.tryRun("push", "origin", "main:frankfurt/topic/nested").stderr())
+          .contains("remote rejected");
+      git.run("push", "origin", ":frankfurt/topic");
+      git.run("push", "origin", "main:frankfurt/topic/nested");
+      assertThat(git.listRemoteRefs("origin")).containsKey("refs/heads/frankfurt/topic/nested");
+      git.run("push", "origin", ":frankfurt/topic/nested", "main:frankfurt/topic");
+    }
+  }
+
+  @Test
+  void repeatedUploadKeepsLaterRevision() {
+    String uploadedId = git.resolveRevision("HEAD");
+    int number =
+        PushReport.parseReviewNumbers(git.run("push", "origin", "HEAD:refs/for/main").stderr())
+            .getFirst();
+    git.run("commit", "--amend", "--no-edit", "--date=2020-01-01T00:00:00Z");
+    git.run("push", node.remoteUrl(cluster.admin(), project), "HEAD:refs/for/main");
+
+    assertThat(git.run("push", "origin", uploadedId + ":refs/for/main").stderr())
+        .contains("stays at revision 2");
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry("refs/pull/%d/head".formatted(number), git.resolveRevision("HEAD"));
+  }
+
+  private String formatUrl(ResponseDroppingProxy proxy) {
+    return node.remoteUrl(user, project).replace(node.url().getAuthority(), proxy.getAuthority());
+  }
+
   private String pushThrough(ResponseDroppingProxy proxy, String refspec) {
-    return git.tryRun(
-            "push",
-            node.remoteUrl(user, project).replace(node.url().getAuthority(), proxy.getAuthority()),
-            refspec)
-        .stderr();
+    return git.tryRun("push", formatUrl(proxy), refspec).stderr();
   }
 }

@@ -1,7 +1,6 @@
 package dev.legate.testing.git;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,7 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Relays TCP, but discards the whole response to the first push and closes its connection. */
 final class ResponseDroppingProxy implements AutoCloseable {
@@ -19,7 +18,7 @@ final class ResponseDroppingProxy implements AutoCloseable {
   private final ByteArrayOutputStream firstPush = new ByteArrayOutputStream();
   private final URI target;
   private final Runnable beforeClose;
-  private final String headerLines;
+  private volatile @Nullable Socket firstPushClient;
 
   private interface Relay {
     void run() throws IOException;
@@ -27,11 +26,9 @@ final class ResponseDroppingProxy implements AutoCloseable {
 
   /**
    * {@code beforeClose} runs after the first push has ended and before its client learns anything.
-   * {@code headers} are added to each push.
    */
-  ResponseDroppingProxy(URI target, Runnable beforeClose, String... headers) throws IOException {
+  ResponseDroppingProxy(URI target, Runnable beforeClose) throws IOException {
     this.target = target;
-    this.headerLines = Stream.of(headers).map(header -> header + "\r\n").collect(joining());
     this.beforeClose = beforeClose;
     startRelay(() -> {
       while (true) {
@@ -73,11 +70,10 @@ final class ResponseDroppingProxy implements AutoCloseable {
       byte[] buffer = new byte[8192];
       for (int length; (length = client.getInputStream().read(buffer)) > 0; ) {
         String data = new String(buffer, 0, length, ISO_8859_1);
-        if (data.startsWith("POST ")) {
-          pushCount.incrementAndGet();
-          data = addHeaders(data, headerLines);
+        if (data.startsWith("POST ") && pushCount.incrementAndGet() == 1) {
+          firstPushClient = client;
         }
-        if (pushCount.get() == 1) {
+        if (client.equals(firstPushClient)) {
           firstPush.write(data.getBytes(ISO_8859_1));
         }
         server.getOutputStream().write(data.getBytes(ISO_8859_1));
@@ -90,7 +86,7 @@ final class ResponseDroppingProxy implements AutoCloseable {
       byte[] buffer = new byte[8192];
       StringBuilder discarded = new StringBuilder();
       for (int length; (length = server.getInputStream().read(buffer)) > 0; ) {
-        if (pushCount.get() != 1) {
+        if (!client.equals(firstPushClient)) {
           client.getOutputStream().write(buffer, 0, length);
         } else if (discarded.append(new String(buffer, 0, length, ISO_8859_1)).indexOf("unpack ok")
             >= 0) {

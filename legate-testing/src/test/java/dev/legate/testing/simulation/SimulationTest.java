@@ -13,6 +13,12 @@ class SimulationTest {
     assertThat(writeCount).isGreaterThan(10_000);
   }
 
+  @Test
+  void appliesEachPushAtMostOnceWhateverCopiesArrive() {
+    assertThat(LongStream.range(0, 200).parallel().mapToInt(RepeatSimulation::run).sum())
+        .isGreaterThan(5_000);
+  }
+
   /** The primary loses a lease row whose protection rule has overtaken it. */
   @Test
   void keepsProtectedBranchesAtRestoredPrimary() {

@@ -1,4 +1,4 @@
-package dev.legate.federation;
+package dev.legate.core.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,185 @@
+package dev.legate.core.request;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.PushOutcome;
+import dev.legate.core.proto.PushPart;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RequestRow;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.Watchers;
+import dev.legate.core.ref.RefNames;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Gives all copies of one push one outcome. Git sends no request ID, so pushes with equal content
+ * and generation count as copies. A user's generation in a project ends as soon as a new push could
+ * equal one of that generation: after a refusal, or after somebody has reverted an applied push.
+ */
+public final class PushCopies {
+  /** For how long after a push's outcome its copies are recognized. */
+  public static final Duration RETENTION = Duration.ofMinutes(30);
+
+  private final MutableTables tables;
+  private final RequestView view;
+  private final ExpiringRows rows;
+
+  PushCopies(MutableTables tables, RequestView view, ExpiringRows rows) {
+    this.tables = tables;
+    this.view = view;
+    this.rows = rows;
+  }
+
+  /** Returns the result of a copy of {@code command}. Refuses updates that have an outcome. */
+  Optional<CommandResult> admitCommand(Command command) {
+    PushOutcome outcome = view.getPushOutcome(command);
+    List<Integer> indexes = command.getPushPart().getUpdateIndexesList();
+    Set<Integer> appliedIndexes = new HashSet<>();
+    for (PushOutcome.AppliedPart applied : outcome.getAppliedPartsList()) {
+      if (applied.getUpdateIndexesList().equals(indexes)) {
+        return isIdempotent(command) ? Optional.empty() : Optional.of(applied.getResult());
+      }
+      appliedIndexes.addAll(applied.getUpdateIndexesList());
+    }
+    if (outcome.hasCloseReason()) {
+      throw new RefusedException(Code.CONFLICT, outcome.getCloseReason());
+    }
+    if (!Collections.disjoint(appliedIndexes, indexes)) {
+      throw refuseApplied(command, appliedIndexes);
+    }
+    return Optional.empty();
+  }
+
+  void closePush(Command command, String reason) {
+    PushOutcome outcome = view.getPushOutcome(command);
+    if (!outcome.hasCloseReason()) {
+      long generation = view.expandGeneration(command.getActor(), command.getPushPart());
+      rows.putRow(
+          RowKeys.ofPush(command.getPushPart().getContentId(), generation),
+          RequestRow.newBuilder().setPush(outcome.toBuilder().setCloseReason(reason)),
+          command.getTimeMillis() + RETENTION.toMillis());
+      endGeneration(command.getActor().getUserId(), generation);
+    }
+  }
+
+  /** Stores the part of a push to this site that {@code record} applies. */
+  void addAppliedPart(ProjectRecord record) {
+    PushPart part = record.getPushPart();
+    long generation = view.expandGeneration(record.getActor(), part);
+    long expiryMillis = record.getTimeMillis() + RETENTION.toMillis();
+    String key = RowKeys.ofPush(part.getContentId(), generation);
+    RequestRow.Builder row = view.getRow(key).toBuilder();
+    row.getPushBuilder()
+        .addAppliedPartsBuilder()
+        .addAllUpdateIndexes(part.getUpdateIndexesList())
+        .setResult(record.getResult());
+    rows.putRow(key, row, expiryMillis);
+    Watchers.Watcher watcher =
+        Watchers.Watcher.newBuilder()
+            .setUserId(record.getActor().getUserId())
+            .setGeneration(generation)
+            .build();
+    // A watcher must outlast the outcome.
+    listWatchKeys(record).forEach(watchKey -> addWatcher(watchKey, watcher, expiryMillis + 1));
+  }
+
+  /**
+   * Ends the generations of the users who could push the same content again after {@code record}.
+   */
+  void detectReverts(ProjectRecord record) {
+    for (Change change : record.getChangesList()) {
+      if (change.hasRef()) {
+        notifyWatchers(
+            RowKeys.ofRefWatchers(change.getRef().getName(), change.getRef().getNewId()));
+      } else if (isEdit(change.getReview())) {
+        notifyWatchers(RowKeys.ofReviewWatchers(change.getReview().getNumber()));
+      }
+    }
+  }
+
+  /** While its reviews are unedited, evaluating an upload again only reports their state. */
+  private boolean isIdempotent(Command command) {
+    return command.hasPush()
+        && command.getPush().getUpdatesList().stream()
+            .allMatch(update -> RefNames.isUpload(update.getName()))
+        && view.expandGeneration(command.getActor(), command.getPushPart())
+            == view.getGeneration(command.getActor().getUserId());
+  }
+
+  /** An equal push needs every ref at its old ID, so one ref suffices. An upload has no old ID. */
+  private static List<String> listWatchKeys(ProjectRecord record) {
+    return record.getChangesList().stream()
+        .filter(change -> change.hasRef() && !RefNames.isReviewRef(change.getRef().getName()))
+        .map(Change::getRef)
+        .findFirst()
+        .map(ref -> List.of(RowKeys.ofRefWatchers(ref.getName(), ref.getOldId())))
+        .orElseGet(() ->
+            record.getResult().getReviewsList().stream()
+                .map(review -> RowKeys.ofReviewWatchers(review.getNumber()))
+                .toList());
+  }
+
+  /** Returns whether an earlier upload can act differently after {@code change}. */
+  private static boolean isEdit(ReviewChange change) {
+    Set<ReviewEvent.Kind> kinds =
+        change.getUpdate().getEventsList().stream()
+            .map(ReviewEvent::getKind)
+            .collect(Collectors.toSet());
+    return change.hasAutoMerge()
+        || kinds.contains(ReviewEvent.Kind.RETARGETED)
+        || (change.hasUpdate() && !kinds.contains(ReviewEvent.Kind.REVISION_ADDED));
+  }
+
+  private void addWatcher(String key, Watchers.Watcher watcher, long expiryMillis) {
+    RequestRow.Builder row = view.getRow(key).toBuilder();
+    if (!row.getWatchers().getWatchersList().contains(watcher)) {
+      row.getWatchersBuilder().addWatchers(watcher);
+    }
+    rows.putRow(key, row, expiryMillis);
+  }
+
+  private void notifyWatchers(String key) {
+    rows.deleteRow(key)
+        .getWatchers()
+        .getWatchersList()
+        .forEach(watcher -> endGeneration(watcher.getUserId(), watcher.getGeneration()));
+  }
+
+  private void endGeneration(long userId, long generation) {
+    if (view.getGeneration(userId) == generation) {
+      tables.put(
+          RequestView.ROWS,
+          Key.of(RowKeys.ofGeneration(userId)),
+          RequestRow.newBuilder().setGeneration(generation + 1).build());
+    }
+  }
+
+  /** Names the applied updates as causes, so that the others can be submitted without them. */
+  private static RefusedException refuseApplied(Command command, Set<Integer> appliedIndexes) {
+    Refusal cause =
+        Refusal.newBuilder()
+            .setCode(Code.CONFLICT)
+            .setMessage("a copy of this push has applied some of its updates")
+            .build();
+    Refusal.Builder refusal = cause.toBuilder();
+    for (int i = 0; i < command.getPush().getUpdatesCount(); i++) {
+      if (appliedIndexes.contains(command.getPushPart().getUpdateIndexes(i))) {
+        refusal.addCauses(cause.toBuilder().setSubject(command.getPush().getUpdates(i).getName()));
+      }
+    }
+    return new RefusedException(refusal.build());
+  }
+}

@@ -1,0 +1,171 @@
+package dev.legate.core.request;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RequestRow;
+import dev.legate.core.proto.RequestStep;
+import dev.legate.core.stream.LogView;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The rules for requests that arrive more than once. A request takes effect at most once, and has
+ * at most one attempt outstanding at other sites: a repeat must cancel that attempt to proceed.
+ */
+public final class RequestTable {
+  private static final Duration RETENTION = Duration.ofDays(30);
+
+  private final MutableTables tables;
+  private final String site;
+  private final RequestView view;
+  private final ExpiringRows rows;
+  private final PushCopies pushCopies;
+
+  public RequestTable(MutableTables tables, String site) {
+    this.tables = tables;
+    this.site = site;
+    this.view = new RequestView(tables);
+    this.rows = new ExpiringRows(tables);
+    this.pushCopies = new PushCopies(tables, view, rows);
+  }
+
+  /** Returns the earlier result of the request, or empty if {@code command} may run, or refuses. */
+  public Optional<CommandResult> admitCommand(Command command) {
+    Optional<CommandResult> earlier = new LogView(tables).findResult(command.getRequestId());
+    if (earlier.isPresent() || !RequestView.isRepeatable(command)) {
+      return earlier;
+    }
+    if (!command.getAttemptId().isEmpty()) {
+      view.requireNotCanceled(command.getAttemptId());
+      return Optional.empty();
+    }
+    if (command.hasPushPart()) {
+      earlier = pushCopies.admitCommand(command);
+    }
+    // A push of another generation is a request of its own, which may succeed here during a cut.
+    if (earlier.isEmpty()
+        && view.findUnanswered(command)
+            .filter(attempt ->
+                attempt.getPushGeneration().equals(command.getPushPart().getGeneration()))
+            .isPresent()) {
+      throw refuseUnanswered();
+    }
+    return earlier;
+  }
+
+  /** Returns false if the site-local write of {@code command} is applied already. */
+  public boolean admitLocalWrite(Command command) {
+    if (!RepeatableIds.isRepeatable(command.getRequestId())) {
+      return true;
+    }
+    if (view.hasLocalWrite(command.getRequestId())) {
+      return false;
+    }
+    putRow(
+        RowKeys.ofLocalWrite(command.getRequestId()),
+        RequestRow.newBuilder().setLocalWrite(true),
+        command);
+    return true;
+  }
+
+  /** Returns the earlier result of the request if that prevents a new attempt. */
+  public Optional<CommandResult> applyStep(Command command) {
+    RequestStep step = command.getRequestStep();
+    switch (step.getKindCase()) {
+      case BEGIN_ATTEMPT -> {
+        return beginAttempt(command, step.getBeginAttempt());
+      }
+      case END_ATTEMPT_ID ->
+          endAttempt(
+              RowKeys.ofUnanswered(command),
+              attempt -> attempt.getId().equals(step.getEndAttemptId()));
+      case CLOSE_WITH_REASON -> closeRequest(command, step.getCloseWithReason());
+      case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "the request step has no kind");
+    }
+    return Optional.empty();
+  }
+
+  /** Enters a record of any origin, which this site has logged at {@code position}. */
+  public void addRecord(ProjectRecord record, long position) {
+    String requestId = record.getRequestId();
+    boolean isPushToThisSite = record.hasPushPart() && record.getWriterSite().equals(site);
+    // A record that overtook its stream is logged a second time when the stream reaches it.
+    if (!isPushToThisSite || view.findPosition(requestId).isEmpty()) {
+      pushCopies.detectReverts(record);
+      if (isPushToThisSite) {
+        pushCopies.addAppliedPart(record);
+      }
+    }
+    if (!requestId.isEmpty()) {
+      tables.put(
+          RequestView.ROWS,
+          Key.of(requestId),
+          RequestRow.newBuilder().setPosition(position).build());
+    }
+    if (!record.getOrigin().equals(site)
+        && (isPushToThisSite || RepeatableIds.isRepeatable(requestId))) {
+      endAttempt(
+          RowKeys.ofUnanswered(isPushToThisSite ? record.getPushPart().getContentId() : requestId),
+          attempt -> attempt.getRequestId().equals(requestId));
+    }
+  }
+
+  /** Forgets the request of a record whose payload is being trimmed. */
+  public static void removeRecord(MutableTables tables, ProjectRecord record) {
+    tables.delete(RequestView.ROWS, Key.of(record.getRequestId()));
+  }
+
+  /** Deletes a bounded number of the shard's rows that expire by {@code nowMillis}. */
+  public void deleteExpired(long nowMillis) {
+    rows.deleteExpired(nowMillis);
+  }
+
+  private Optional<CommandResult> beginAttempt(Command command, Attempt attempt) {
+    Optional<CommandResult> earlier = admitCommand(command);
+    if (earlier.isEmpty()) {
+      if (view.findUnanswered(command).isPresent()) {
+        throw refuseUnanswered();
+      }
+      putRow(
+          RowKeys.ofUnanswered(command),
+          RequestRow.newBuilder()
+              .setUnanswered(
+                  attempt.toBuilder().setPushGeneration(command.getPushPart().getGeneration())),
+          command);
+    }
+    return earlier;
+  }
+
+  private void endAttempt(String key, Predicate<Attempt> isAnswered) {
+    if (isAnswered.test(view.getRow(key).getUnanswered())) {
+      rows.deleteRow(key);
+    }
+  }
+
+  private void closeRequest(Command command, String reason) {
+    if (command.getAttemptId().isEmpty()) {
+      pushCopies.closePush(command, reason);
+    } else {
+      putRow(
+          RowKeys.ofCanceled(command.getAttemptId()),
+          RequestRow.newBuilder().setCanceled(reason),
+          command);
+    }
+  }
+
+  private void putRow(String key, RequestRow.Builder row, Command command) {
+    rows.putRow(key, row, command.getTimeMillis() + RETENTION.toMillis());
+  }
+
+  private static RefusedException refuseUnanswered() {
+    return new RefusedException(
+        Code.ATTEMPT_UNANSWERED, "an earlier attempt of this request may still take effect");
+  }
+}

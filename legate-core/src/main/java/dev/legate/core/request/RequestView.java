@@ -1,0 +1,95 @@
+package dev.legate.core.request;
+
+import com.google.common.primitives.Longs;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.CommandOrBuilder;
+import dev.legate.core.proto.PushOutcome;
+import dev.legate.core.proto.PushPart;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RequestRow;
+import dev.legate.core.proto.TruncatedGeneration;
+import java.util.Optional;
+
+/**
+ * Reads a project's request table: all that this site knows about requests that can arrive again.
+ * Every read is a point lookup.
+ */
+public final class RequestView {
+  static final Table<RequestRow> ROWS =
+      Table.ofMessages(0x84, RequestRow.parser()).orDecodeWith(RequestView::decodeFormat3);
+
+  private final Tables tables;
+
+  public RequestView(Tables tables) {
+    this.tables = tables;
+  }
+
+  /** Returns whether the request of {@code command} can arrive at this site more than once. */
+  public static boolean isRepeatable(CommandOrBuilder command) {
+    return !command.getAttemptId().isEmpty()
+        || command.hasPushPart()
+        || RepeatableIds.isRepeatable(command.getRequestId());
+  }
+
+  /** Returns the log position of the record that any site wrote under {@code requestId}. */
+  public Optional<Long> findPosition(String requestId) {
+    return findRow(requestId).map(RequestRow::getPosition);
+  }
+
+  /** Returns whether a site-local write was applied under {@code requestId}. */
+  public boolean hasLocalWrite(String requestId) {
+    return findRow(RowKeys.ofLocalWrite(requestId)).isPresent();
+  }
+
+  /** Returns the attempt of the request of {@code command} that may take effect at another site. */
+  public Optional<Attempt> findUnanswered(CommandOrBuilder command) {
+    return findRow(RowKeys.ofUnanswered(command)).map(RequestRow::getUnanswered);
+  }
+
+  /** Returns what all copies have done of the push that {@code command} is a part of. */
+  public PushOutcome getPushOutcome(CommandOrBuilder command) {
+    PushPart part = command.getPushPart();
+    return getRow(RowKeys.ofPush(part.getContentId(), expandGeneration(command.getActor(), part)))
+        .getPush();
+  }
+
+  /** Returns the generation that an advertisement gives the user's next push. */
+  public long getGeneration(long userId) {
+    return getRow(RowKeys.ofGeneration(userId)).getGeneration();
+  }
+
+  /** Returns the user's latest generation that has the residue of {@code part}. */
+  long expandGeneration(Actor user, PushPart part) {
+    long current = getGeneration(user.getUserId());
+    TruncatedGeneration truncated = part.getGeneration();
+    return current - Math.floorMod(current - truncated.getResidue(), truncated.getModulus());
+  }
+
+  /** Refuses with {@code ATTEMPT_CANCELED} if the calling site has canceled its attempt. */
+  public void requireNotCanceled(String attemptId) {
+    RequestRow row = getRow(RowKeys.ofCanceled(attemptId));
+    if (row.hasCanceled()) {
+      throw new RefusedException(Code.ATTEMPT_CANCELED, row.getCanceled());
+    }
+  }
+
+  RequestRow getRow(String key) {
+    return findRow(key).orElse(RequestRow.getDefaultInstance());
+  }
+
+  private Optional<RequestRow> findRow(String key) {
+    return tables.find(ROWS, Key.of(key));
+  }
+
+  /** Format 3 stored only positions, as 8 bytes. No encoded message starts with a zero byte. */
+  private static Optional<RequestRow> decodeFormat3(byte[] value) {
+    return value[0] == 0
+        ? Optional.of(RequestRow.newBuilder().setPosition(Longs.fromByteArray(value)).build())
+        : Optional.empty();
+  }
+}

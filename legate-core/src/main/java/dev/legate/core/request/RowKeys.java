@@ -1,0 +1,45 @@
+package dev.legate.core.request;
+
+import dev.legate.core.proto.CommandOrBuilder;
+
+/** The keys of the request table. The key of a {@code position} row is the request ID itself. */
+final class RowKeys {
+  private RowKeys() {}
+
+  static String ofLocalWrite(String requestId) {
+    return "local:" + requestId;
+  }
+
+  /** Omits a push's generation, so that running a push again first settles its earlier attempt. */
+  static String ofUnanswered(CommandOrBuilder command) {
+    if (!command.getAttemptId().isEmpty()) {
+      return ofUnanswered(command.getAttemptId());
+    }
+    return ofUnanswered(
+        command.hasPushPart() ? command.getPushPart().getContentId() : command.getRequestId());
+  }
+
+  static String ofUnanswered(String id) {
+    return "unanswered:" + id;
+  }
+
+  static String ofCanceled(String attemptId) {
+    return "canceled:" + attemptId;
+  }
+
+  static String ofPush(String contentId, long generation) {
+    return "push:" + contentId + ":" + generation;
+  }
+
+  static String ofRefWatchers(String refName, String objectId) {
+    return "watchers:" + refName + ":" + objectId;
+  }
+
+  static String ofReviewWatchers(int number) {
+    return "watchers:" + number;
+  }
+
+  static String ofGeneration(long userId) {
+    return "generation:" + userId;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.legate.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.PushPart;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RequestStep;
+import dev.legate.core.proto.TruncatedGeneration;
+import dev.legate.core.request.PushCopies;
+import dev.legate.core.request.RepeatableIds;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RequestTableTest extends TwoSiteFixture {
+  private static final String KEY = RepeatableIds.deriveId("key");
+  private static final long USER_ID = TestSite.ADMIN.getUserId();
+
+  private final Command request = frankfurt.buildPush("topic", 2).setRequestId(KEY).build();
+  private int copyCount;
+
+  @Test
+  void refusesCanceledAttemptButNotTheNextOne() {
+    frankfurt.accept(buildClose(forward("first")));
+
+    frankfurt.expectRefusal(forward("first"), Code.ATTEMPT_CANCELED);
+    frankfurt.expectRefusal(buildBegin(forward("first"), "relayed"), Code.ATTEMPT_CANCELED);
+    frankfurt.accept(forward("second"));
+  }
+
+  @Test
+  void blocksRepeatUntilTheRecordOfItsAttemptArrives() {
+    bangalore.accept(buildBegin(request.toBuilder(), "first"));
+    CommandResult result = frankfurt.accept(forward("first"));
+    bangalore.expectRefusal(request.toBuilder(), Code.ATTEMPT_UNANSWERED);
+    bangalore.expectRefusal(buildBegin(request.toBuilder(), "second"), Code.ATTEMPT_UNANSWERED);
+
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(bangalore.view().requests().findUnanswered(request)).isEmpty();
+    assertThat(bangalore.accept(request.toBuilder())).isEqualTo(result);
+    assertThat(bangalore.accept(buildBegin(request.toBuilder(), "second"))).isEqualTo(result);
+  }
+
+  @Test
+  void endsOnlyTheNamedAttempt() {
+    bangalore.accept(buildBegin(request.toBuilder(), "second"));
+
+    bangalore.accept(
+        request.toBuilder().setRequestStep(RequestStep.newBuilder().setEndAttemptId("first")));
+    bangalore.expectRefusal(request.toBuilder(), Code.ATTEMPT_UNANSWERED);
+    bangalore.accept(
+        request.toBuilder().setRequestStep(RequestStep.newBuilder().setEndAttemptId("second")));
+    bangalore.expectRefusal(request.toBuilder(), Code.NOT_OWNER);
+  }
+
+  @Test
+  void readsPositionsOfFormat3() {
+    CommandResult result = frankfurt.accept(request.toBuilder());
+    WriteBuffer buffer = new WriteBuffer(frankfurt.store);
+    new MutableTables(buffer, TestSite.PROJECT_ID)
+        .put(Table.ofLongs(0x84), Key.of(KEY), frankfurt.view().log().state().getPosition());
+    buffer.writeTo(frankfurt.store);
+
+    assertThat(frankfurt.accept(request.toBuilder())).isEqualTo(result);
+  }
+
+  @Test
+  void appliesLocalWriteOnceUntilItsRowExpires() {
+    Command.Builder write = Command.newBuilder().setRequestId(KEY);
+    write
+        .getLocalWriteBuilder()
+        .addMutationsBuilder()
+        .setKey("test")
+        .setValue(ByteString.copyFromUtf8("1"))
+        .setExpectedValue(ByteString.EMPTY);
+    frankfurt.accept(write);
+    expireRowsAfter(Duration.ofDays(29));
+    frankfurt.accept(write);
+
+    expireRowsAfter(Duration.ofDays(2));
+    frankfurt.expectRefusal(write, Code.CONFLICT);
+  }
+
+  @Test
+  void endsGenerationWhenPushIsReverted() {
+    CommandResult result = frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 3));
+    assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isZero();
+    frankfurt.accept(frankfurt.buildPush("topic", 0));
+
+    assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isOne();
+    assertThat(frankfurt.accept(buildCopy(0, 0))).isEqualTo(result);
+    assertThat(frankfurt.accept(buildCopy(1, 0))).isNotEqualTo(result);
+
+    expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
+    assertThat(new ShardView(frankfurt.store).listExpiredRequests(Long.MAX_VALUE, 1)).isEmpty();
+  }
+
+  @Test
+  void namesTheUpdatesThatAnotherCopyHasApplied() {
+    frankfurt.accept(buildCopy(0, 0));
+    Command.Builder whole = buildCopy(0, 0, 1).mergePush(frankfurt.buildPush("other", 2).getPush());
+
+    assertThat(frankfurt.expectRefusal(whole, Code.CONFLICT).getCausesList())
+        .singleElement()
+        .satisfies(cause -> assertThat(cause.getMessage()).contains("a copy"))
+        .extracting(Refusal::getSubject)
+        .isEqualTo("refs/heads/topic");
+  }
+
+  @Test
+  void refusesCopyOfClosedPushWithTheFirstReason() {
+    frankfurt.accept(buildClose(buildCopy(0)));
+
+    assertThat(frankfurt.expectRefusal(buildCopy(0, 0), Code.CONFLICT).getMessage())
+        .isEqualTo("reason");
+    assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isOne();
+    frankfurt.accept(buildCopy(1, 0));
+  }
+
+  private Command.Builder buildCopy(int generation, Integer... updateIndexes) {
+    return request.toBuilder()
+        .setRequestId("copy-" + copyCount++)
+        .setPushPart(
+            PushPart.newBuilder()
+                .setContentId("content")
+                .setGeneration(
+                    TruncatedGeneration.newBuilder().setResidue(generation).setModulus(6))
+                .addAllUpdateIndexes(List.of(updateIndexes)));
+  }
+
+  private Command.Builder forward(String attemptId) {
+    return request.toBuilder().setAttemptId(attemptId);
+  }
+
+  private void expireRowsAfter(Duration duration) {
+    frankfurt.timeMillis += duration.toMillis();
+    frankfurt.accept(Command.newBuilder().setExpireRequests(true));
+  }
+
+  private static Command.Builder buildBegin(Command.Builder command, String attemptId) {
+    return command.setRequestStep(
+        RequestStep.newBuilder()
+            .setBeginAttempt(Attempt.newBuilder().setId(attemptId).setRequestId(KEY)));
+  }
+
+  private static Command.Builder buildClose(Command.Builder command) {
+    return command.setRequestStep(RequestStep.newBuilder().setCloseWithReason("reason"));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.legate.server.git;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.PushOutcome;
+import dev.legate.core.proto.PushPart;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.TruncatedGeneration;
+import dev.legate.core.request.RepeatableIds;
+import dev.legate.federation.Federation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * A push of which Git or a load balancer may have sent several copies. All of them report the same
+ * outcome; see {@link dev.legate.core.request.PushCopies}.
+ */
+final class RepeatablePush {
+  private final IncomingPush push;
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final PushPart identity;
+  private final Map<String, Integer> indexesByRefName = new HashMap<>();
+
+  RepeatablePush(
+      IncomingPush push,
+      TruncatedGeneration generation,
+      SiteCluster cluster,
+      Federation federation) {
+    this.push = push;
+    this.cluster = cluster;
+    this.federation = federation;
+    StringBuilder content =
+        new StringBuilder(federation.site()).append('\0').append(push.access().principal().id());
+    List<PushRequest.RefCommand> commands = push.request().commands();
+    for (int index = 0; index < commands.size(); index++) {
+      PushRequest.RefCommand command = commands.get(index);
+      indexesByRefName.put(command.name(), index);
+      content
+          .append('\0')
+          .append(command.oldId().name())
+          .append(command.newId().name())
+          .append(command.name());
+    }
+    push.request().options().forEach(option -> content.append('\n').append(option));
+    identity =
+        PushPart.newBuilder()
+            .setContentId(RepeatableIds.deriveId(content.toString()))
+            .setGeneration(generation)
+            .build();
+  }
+
+  /** Executes one command of the push, unless a copy has. */
+  CommandResult executePart(Command command) {
+    PushPart.Builder part = identity.toBuilder();
+    for (RefUpdate update : command.getPush().getUpdatesList()) {
+      part.addUpdateIndexes(Objects.requireNonNull(indexesByRefName.get(update.getName())));
+    }
+    return federation.execute(command.toBuilder().setPushPart(part).build());
+  }
+
+  /** Stops all copies unless the report accepts every update, and adds what they have applied. */
+  void settleReport(boolean canCommit) {
+    PushReport report = push.report();
+    if (report.isFullyAccepted() || !canCommit) {
+      report.markRefusalsUnknown();
+      return;
+    }
+    Command request =
+        push.access().newCommand(push.origin().requestId()).setPushPart(identity).build();
+    try {
+      Optional<String> reason = report.findRefusal();
+      // Without either, the shard did not answer, and would not answer this commit.
+      if (reason.isPresent() || hasUnansweredAttempt(request)) {
+        federation.closePush(request, reason.orElse("the push timed out; try again"));
+        reportAppliedParts(request);
+      }
+    } catch (RefusedException | OutcomeUnknownException e) {
+      report.markRefusalsUnknown();
+    }
+  }
+
+  private boolean hasUnansweredAttempt(Command request) {
+    try (ProjectHandle project = cluster.readStale(request.getProjectId())) {
+      return project.view().requests().findUnanswered(request).isPresent();
+    }
+  }
+
+  private void reportAppliedParts(Command request) {
+    try (ProjectHandle project = cluster.read(push.access().projectId())) {
+      var reporter =
+          new OutcomeReporter(push, project.view(), project.objects()::newReader, federation);
+      for (PushOutcome.AppliedPart part :
+          project.view().requests().getPushOutcome(request).getAppliedPartsList()) {
+        reporter.onAccepted(
+            part.getUpdateIndexesList().stream()
+                .map(push.request().commands()::get)
+                .map(command -> RefUpdate.newBuilder().setName(command.name()).build())
+                .toList(),
+            part.getResult());
+      }
+    }
+  }
+}
