@@ -347,10 +347,16 @@ final class ReviewWriter {
     if (user.getId() == review.getAuthor().getId()) {
       return;
     }
+    boolean requested = Reviews.listRequestedReviewers(review).contains(user);
     if (findReviewerIndex(user) < 0) {
       review.addReviewers(user);
       ReviewLimits.checkCount(
           "reviewers", review.getReviewersCount(), ReviewLimits.MAX_REVIEWER_COUNT);
+    }
+    if (!requested) {
+      review.getVotesBuilderList().stream()
+          .filter(vote -> vote.getUser().equals(user))
+          .forEach(vote -> vote.setReviewRequested(true));
       addEvent(Kind.REVIEWER_ADDED, user.getLogin());
     }
     notifyReviewers(List.of(user), "requested a review");

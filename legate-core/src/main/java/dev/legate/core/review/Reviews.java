@@ -8,7 +8,9 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewOrBuilder;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Vote;
 import dev.legate.core.ref.RefNames;
+import java.util.List;
 import java.util.Locale;
 
 /** Properties and names that follow from a review. */
@@ -46,6 +48,16 @@ public final class Reviews {
 
   public static String getHeadId(ReviewOrBuilder review) {
     return review.getCurrentRevision().getHeadId();
+  }
+
+  /** Returns the reviewers who have not voted since they were last asked. */
+  public static List<ReviewUser> listRequestedReviewers(ReviewOrBuilder review) {
+    List<ReviewUser> voters =
+        review.getVotesList().stream()
+            .filter(vote -> !vote.getReviewRequested())
+            .map(Vote::getUser)
+            .toList();
+    return review.getReviewersList().stream().filter(user -> !voters.contains(user)).toList();
   }
 
   public static String formatHeadRef(int number) {

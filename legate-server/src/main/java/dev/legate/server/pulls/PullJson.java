@@ -4,13 +4,10 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.Vote;
 import dev.legate.core.review.MergeBlocker.Kind;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.TreeDiff;
@@ -101,11 +98,8 @@ final class PullJson {
         .put("mergeable_state", formatMergeableState(check));
   }
 
-  /** As on GitHub, a reviewer is no longer "requested" once they have voted. */
   ArrayNode renderRequestedReviewers(Review review) {
-    List<ReviewUser> voters = Lists.transform(review.getVotesList(), Vote::getUser);
-    return links.renderUsers(
-        review.getReviewersList().stream().filter(user -> !voters.contains(user)).toList());
+    return links.renderUsers(Reviews.listRequestedReviewers(review));
   }
 
   private static String formatMergeableState(MergeCheck check) {

@@ -184,18 +184,24 @@ final class RefEvents implements WebhookEvent.Source {
         trees.addTree(walk.parseCommit(commit.getParent(0)).getTree());
       }
       trees.addTree(commit.getTree());
-      trees.setRecursive(true);
+
       trees.setFilter(TreeFilter.ANY_DIFF);
       int pathBytes = 0;
-      for (int count = 0; trees.next(); count++) {
+      while (trees.next()) {
+        // Directories count too, because a small commit can expand to billions of empty ones.
         pathBytes += trees.getPathLength();
-        if (count == MAX_PATHS_PER_COMMIT || pathBytes > MAX_PATH_BYTES_PER_COMMIT) {
+        if (added.size() + removed.size() + modified.size() == MAX_PATHS_PER_COMMIT
+            || pathBytes > MAX_PATH_BYTES_PER_COMMIT) {
           json.put("truncated", true);
           break;
         }
-        ArrayNode paths =
-            trees.getRawMode(0) == 0 ? added : trees.getRawMode(1) == 0 ? removed : modified;
-        paths.add(trees.getPathString());
+        if (trees.isSubtree()) {
+          trees.enterSubtree();
+        } else {
+          ArrayNode paths =
+              trees.getRawMode(0) == 0 ? added : trees.getRawMode(1) == 0 ? removed : modified;
+          paths.add(trees.getPathString());
+        }
       }
     }
   }

@@ -233,11 +233,7 @@ class WebhookTest {
   @Test
   void reportsDismissalOfVote() {
     createHook(replica, receiver, "pull_request_review");
-    git.commitFile("a.txt", "a", "Add a");
-    git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/fix");
-    String votes =
-        project.apiPath(
-            "/pulls/" + replica.get(project.apiPath("/pulls")).at("/0/number") + "/reviews");
+    String votes = openReview() + "/reviews";
     long voteId =
         cluster
             .replica()
@@ -366,6 +362,36 @@ class WebhookTest {
 
     assertThat(response.status()).isEqualTo(422);
     assertThat(response.errorMessage()).contains("webhookAllowList");
+  }
+
+  @Test
+  void requestsAnotherReviewFromVoterUntilTheNextVote() {
+    String pull = openReview();
+    RestClient voter = cluster.replica().api(cluster.admin());
+    voter.post(pull + "/reviews", Map.of("event", "REQUEST_CHANGES", "body", "No"));
+    createHook(replica, receiver, "pull_request");
+
+    JsonNode response =
+        replica.post(pull + "/requested_reviewers", Map.of("reviewers", List.of("admin")));
+
+    assertThat(response.path("requested_reviewers").findValuesAsText("login"))
+        .containsExactly("admin");
+    assertThat(
+            receiver
+                .awaitDeliveries(200, 1)
+                .getFirst()
+                .parseAs(GHEventPayload.PullRequest.class)
+                .getAction())
+        .isEqualTo("review_requested");
+    voter.post(pull + "/reviews", Map.of("event", "APPROVE"));
+    assertThat(replica.get(pull + "/requested_reviewers").path("users")).isEmpty();
+  }
+
+  /** Returns the review's API path. */
+  private String openReview() {
+    git.commitFile("a.txt", "a", "Add a");
+    git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/fix");
+    return project.apiPath("/pulls/" + replica.get(project.apiPath("/pulls")).at("/0/number"));
   }
 
   /** Returns the hook's API path. */

@@ -65,15 +65,15 @@ class CommitAndRefApiTest {
         ObjectInserter inserter = repository.newObjectInserter()) {
       ObjectId blobId = inserter.insert(Constants.OBJ_BLOB, new byte[0]);
       TreeFormatter tree = new TreeFormatter();
-      IntStream.range(0, 30_001)
-          .forEach(index -> tree.append("%05d".formatted(index), FileMode.REGULAR_FILE, blobId));
+      IntStream.range(0, 100_001)
+          .forEach(index -> tree.append("%06d".formatted(index), FileMode.REGULAR_FILE, blobId));
       fixture.git.run("read-tree", "--prefix=wide", inserter.insert(tree).name());
     }
     fixture.git.run("commit", "--quiet", "--message", "Add files");
 
     int number = fixture.push(fixture.replica, "-o", "review.create", "HEAD").getFirst();
 
-    assertThat(getJson("/pulls/" + number).path("changed_files").asInt()).isEqualTo(30_001);
+    assertThat(getJson("/pulls/" + number).path("changed_files").asInt()).isEqualTo(100_001);
   }
 
   @Test
