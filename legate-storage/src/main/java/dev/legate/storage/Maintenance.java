@@ -187,12 +187,12 @@ final class Maintenance implements AutoCloseable {
             "maintenance of " + project,
             () -> {
               if (damagedProjects.contains(project)) {
-                try (var _ = resources.transferJob().startTask()) {
+                try (var _ = resources.startTransfer()) {
                   scrubber.repair(project);
                 }
                 damagedProjects.remove(project);
               }
-              try (var _ = resources.maintenanceJob().startTask()) {
+              try (var _ = resources.startMaintenance()) {
                 repacker.repack(project, projectsNeedingBitmaps.contains(project));
               }
               if (!hasOutdatedBitmaps(project)) {

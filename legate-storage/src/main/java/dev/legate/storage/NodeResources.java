@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
@@ -16,6 +17,21 @@ record NodeResources(
     Admission.Job maintenanceJob,
     Admission.Job transferJob,
     StorageMeters meters) {
+  Task startMaintenance() {
+    return startStreamingTask(maintenanceJob);
+  }
+
+  /** Starts work for another node or site, which unlike maintenance has no limit on processors. */
+  Task startTransfer() {
+    return startStreamingTask(transferJob);
+  }
+
+  private static Task startStreamingTask(Admission.Job job) {
+    Task task = job.startTask();
+    task.getWorkingSet().assumeStreaming();
+    return task;
+  }
+
   /** Returns the most objects that one task of a job can repack. */
   long getMaxRepackObjectCount() {
     return admission.getMaxJobBytes() / PackBuilder.HEAP_BYTES_PER_OBJECT;

@@ -148,7 +148,7 @@ public final class ProjectObjects {
   public ObjectPayload buildClosure(Collection<? extends ObjectId> tips) throws IOException {
     ObjectPayload.Builder payload = newPayload();
     if (!tips.isEmpty()) {
-      try (var _ = shard.getResources().transferJob().startTask();
+      try (var _ = shard.getResources().startTransfer();
           var builder = new PackBuilder(source)) {
         builder.addReachable(tips);
         payload.addFiles(
@@ -161,7 +161,7 @@ public final class ProjectObjects {
 
   /** Writes every object as one Git pack, for the repair of another node. */
   public void writeAllObjects(OutputStream output) throws IOException {
-    try (var _ = shard.getResources().transferJob().startTask();
+    try (var _ = shard.getResources().startTransfer();
         var _ = shard.suspendFileDeletion();
         var builder = new PackBuilder(source)) {
       for (ObjectId id : Inventory.take(this).listAllIds()) {
@@ -176,7 +176,7 @@ public final class ProjectObjects {
    * result at once: the next record invalidates it.
    */
   public Optional<PruneObjects> planPrune() throws IOException {
-    try (var _ = shard.getResources().maintenanceJob().startTask()) {
+    try (var _ = shard.getResources().startMaintenance()) {
       return PrunePlanner.plan(this);
     }
   }

@@ -47,7 +47,7 @@ public record StorageConfig(
   public static StorageConfig defaults() {
     return new StorageConfig(
         256L << 20,
-        64L << 20,
+        Runtime.getRuntime().maxMemory() / 16,
         16L << 30,
         1L << 30,
         512,

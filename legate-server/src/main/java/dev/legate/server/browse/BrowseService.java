@@ -6,12 +6,16 @@ import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.RefFormat;
 import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.blame.BlameGenerator;
@@ -46,6 +50,7 @@ public final class BrowseService {
   /** The most commits that a {@link Comparison} lists. */
   public static final int MAX_COMPARE_COMMITS = 250;
 
+  private static final long HEAP_BYTES_PER_ENTRY = 112;
   private static final int MIN_ABBREVIATION_LENGTH = 4;
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(20);
 
@@ -116,7 +121,10 @@ public final class BrowseService {
     List<TreeEntry> entries = new ArrayList<>();
     try (TreeWalk walk = new TreeWalk(repository)) {
       walk.addTree(directory.id());
+      long heapBytes = 0;
       while (walk.next()) {
+        heapBytes += HEAP_BYTES_PER_ENTRY + prefix.length() + walk.getPathLength();
+        ReaderMemory.getWorkingSet(walk.getObjectReader()).reserveTemporary(heapBytes);
         entries.add(
             new TreeEntry(prefix + walk.getNameString(), walk.getFileMode(0), walk.getObjectId(0)));
       }
@@ -186,16 +194,18 @@ public final class BrowseService {
       throws IOException {
     DeadlineFilter deadline = new DeadlineFilter(HISTORY_TIMEOUT);
     List<BlameRange> ranges = new ArrayList<>();
+    Map<RevCommit, CommitInfo> commits = new HashMap<>();
     try (BlameGenerator generator = new BlameGenerator(repository, path)) {
       generator.setDiffAlgorithm(new BoundedDiff());
       generator.push(null, commitId);
       while (generator.next()) {
         deadline.checkDeadline();
+        CommitInfo commit = commits.computeIfAbsent(generator.getSourceCommit(), CommitInfo::from);
         ranges.add(
             new BlameRange(
                 generator.getResultStart(),
                 generator.getResultEnd(),
-                CommitInfo.from(generator.getSourceCommit()),
+                commit,
                 generator.getSourcePath()));
       }
     }
@@ -271,13 +281,20 @@ public final class BrowseService {
     }
   }
 
+  /** Returns a view, because a file can have millions of empty lines. */
   private static List<String> splitLines(RawText text) {
-    List<String> lines = new ArrayList<>(text.size());
-    for (int index = 0; index < text.size(); index++) {
-      String line = text.getString(index);
-      int start = index == 0 && line.startsWith("\uFEFF") ? 1 : 0;
-      lines.add(line.substring(start, line.length() - (line.endsWith("\r") ? 1 : 0)));
-    }
-    return lines;
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        String line = text.getString(index);
+        int start = index == 0 && line.startsWith("\uFEFF") ? 1 : 0;
+        return line.substring(start, line.length() - (line.endsWith("\r") ? 1 : 0));
+      }
+
+      @Override
+      public int size() {
+        return text.size();
+      }
+    };
   }
 }

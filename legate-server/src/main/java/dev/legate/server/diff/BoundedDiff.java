@@ -30,6 +30,10 @@ public final class BoundedDiff extends DiffAlgorithm {
   /** Bounds the sum, over the compared parts, of the product of their line counts. */
   private static final long MAX_COST = 5000L * 5000;
 
+  /** Bounds the memory for finding unique lines. Texts with more lines together are not split. */
+  private static final int MAX_INDEXED_LINE_COUNT = 300_000;
+
+  private static final int HEAP_BYTES_PER_INDEXED_LINE = 150;
   private static final int NOT_UNIQUE = -1;
 
   /** A line on both sides, linked to the previous one of its increasing subsequence. */
@@ -47,6 +51,11 @@ public final class BoundedDiff extends DiffAlgorithm {
   public <S extends Sequence> EditList diffNonCommon(
       SequenceComparator<? super S> comparator, S oldText, S newText) {
     return diff(comparator, oldText, newText);
+  }
+
+  static long estimateHeapBytes(RawText oldText, RawText newText) {
+    return (long) HEAP_BYTES_PER_INDEXED_LINE
+        * Math.min(MAX_INDEXED_LINE_COUNT, oldText.size() + newText.size());
   }
 
   private static EditList diffParts(RawText oldText, RawText newText) {
@@ -74,6 +83,9 @@ public final class BoundedDiff extends DiffAlgorithm {
 
   /** Returns the parts between the longest sequence of unique lines that is in the same order. */
   private static List<Edit> splitAtUniqueLines(RawText oldText, RawText newText) {
+    if (oldText.size() + newText.size() > MAX_INDEXED_LINE_COUNT) {
+      return List.of(new Edit(0, oldText.size(), 0, newText.size()));
+    }
     Map<ByteBuffer, Integer> newIndexes = indexUniqueLines(newText);
     // For each length, the increasing subsequence with the smallest last index in the new text.
     NavigableMap<Integer, Match> tails = new TreeMap<>();

@@ -3,6 +3,7 @@ package dev.legate.server.diff;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.server.diff.FileDiff.Content;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class DiffService {
   /** Once a diff has taken this long, its remaining files are {@link Content#TOO_LARGE}. */
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long CACHE_BYTES = 48L << 20;
+  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 20;
   private static final int BINARY_PROBE_BYTES = 8000;
 
   private final Cache<CacheKey, TreeDiff> cache =
@@ -129,7 +130,7 @@ public final class DiffService {
     }
     walk.addTree(newTree);
     walk.setRecursive(true);
-    walk.setFilter(TreeFilter.ANY_DIFF);
+    walk.setFilter(ReaderMemory.newChangeFilter());
     return walk;
   }
 
@@ -218,7 +219,13 @@ public final class DiffService {
   }
 
   private static int estimateBytes(TreeDiff diff) {
-    return 200 + diff.files().stream().mapToInt(file -> 300 + 40 * file.edits().size()).sum();
+    return 200
+        + diff.files().stream()
+            .mapToInt(file ->
+                300
+                    + 2 * file.path().length()
+                    + TreeDiffer.HEAP_BYTES_PER_EDIT * file.edits().size())
+            .sum();
   }
 
   private interface DiffComputation {

@@ -2,6 +2,7 @@ package dev.legate.server.diff;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -81,6 +82,8 @@ public record PatchWriter(ObjectReader reader, OutputStream output, boolean forM
     if (oldText.isEmpty() || newText.isEmpty()) {
       return Optional.empty();
     }
+    ReaderMemory.getWorkingSet(reader)
+        .reserveTemporary(BoundedDiff.estimateHeapBytes(oldText.get(), newText.get()));
     ByteArrayOutputStream hunks = new ByteArrayOutputStream();
     try (DiffFormatter formatter = new DiffFormatter(hunks)) {
       formatter.format(

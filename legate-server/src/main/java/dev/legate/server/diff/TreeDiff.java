@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * The files that differ between two commits, ordered by path.
  *
- * @param omittedFileCount the number of files past {@link DiffService#MAX_FILE_COUNT}
+ * @param omittedFileCount the number of files past {@link DiffService#MAX_FILE_COUNT}. Counting
+ *     stops at 200,000 paths.
  */
 public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
   public boolean truncated() {

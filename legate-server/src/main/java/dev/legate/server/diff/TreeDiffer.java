@@ -3,6 +3,8 @@ package dev.legate.server.diff;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.server.diff.FileDiff.Content;
+import dev.legate.storage.admission.WorkingSet;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,12 +19,15 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
 import org.eclipse.jgit.treewalk.filter.TreeFilter;
 import org.eclipse.jgit.util.io.NullOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one {@link TreeDiff} within the limits of {@link DiffService}. */
 final class TreeDiffer {
+  static final int HEAP_BYTES_PER_EDIT = 40;
+
   private final ObjectReader reader;
   private final long deadlineNanos = System.nanoTime() + DiffService.TIMEOUT.toNanos();
   private long remainingBytes = DiffService.MAX_TOTAL_BYTES;
@@ -34,9 +39,10 @@ final class TreeDiffer {
   TreeDiff diffTrees(@Nullable ObjectId oldTree, ObjectId newTree, TreeFilter pathFilter)
       throws IOException {
     List<FileChange> changes = new ArrayList<>();
+    var limit = new TruncatingFilter();
     try (DiffFormatter scanner = new DiffFormatter(NullOutputStream.INSTANCE)) {
       scanner.setReader(reader, new Config());
-      scanner.setPathFilter(pathFilter);
+      scanner.setPathFilter(AndTreeFilter.create(List.of(pathFilter, TreeFilter.ANY_DIFF, limit)));
       scanner.setDetectRenames(true);
       scanner.getRenameDetector().setBigFileThreshold(DiffService.MAX_FILE_BYTES);
       scanner.scan(oldTree, newTree).stream()
@@ -51,7 +57,8 @@ final class TreeDiffer {
       }
       files.add(diffFile(change));
     }
-    return new TreeDiff(List.copyOf(files), changes.size() - files.size());
+    return new TreeDiff(
+        List.copyOf(files), changes.size() - files.size() + limit.getOmittedFileCount());
   }
 
   private FileDiff diffFile(FileChange change) throws IOException {
@@ -68,9 +75,12 @@ final class TreeDiffer {
     if (DiffService.isBinary(oldBytes) || DiffService.isBinary(newBytes)) {
       return new FileDiff(change, Content.BINARY, List.of());
     }
-    EditList edits =
-        new BoundedDiff()
-            .diff(RawTextComparator.DEFAULT, new RawText(oldBytes), new RawText(newBytes));
+    var oldText = new RawText(oldBytes);
+    var newText = new RawText(newBytes);
+    WorkingSet workingSet = ReaderMemory.getWorkingSet(reader);
+    workingSet.reserveTemporary(BoundedDiff.estimateHeapBytes(oldText, newText));
+    EditList edits = new BoundedDiff().diff(RawTextComparator.DEFAULT, oldText, newText);
+    workingSet.reserveResult((long) HEAP_BYTES_PER_EDIT * edits.size());
     return new FileDiff(change, Content.TEXT, edits.stream().map(LineEdit::from).toList());
   }
 

@@ -18,6 +18,9 @@ record FetchCommand(String name, List<String> arguments) {
   /** About 650,000 object IDs, which the checkout of a large partial clone can request at once. */
   static final long MAX_BYTES = 32 << 20;
 
+  /** Short arguments take many times their size on the heap. */
+  private static final int MAX_ARGUMENT_COUNT = 700_000;
+
   private static final String COMMAND_PREFIX = "command=";
 
   /** Returns the next command, or nothing if the client has ended the session. */
@@ -88,6 +91,10 @@ record FetchCommand(String name, List<String> arguments) {
         line = packets.readString()) {
       if (line.isEmpty()) {
         throw createProtocolError("the request has an empty argument");
+      }
+      if (arguments.size() == MAX_ARGUMENT_COUNT) {
+        throw createProtocolError(
+            "a fetch request is limited to %d arguments".formatted(MAX_ARGUMENT_COUNT));
       }
       arguments.add(line);
     }

@@ -3,6 +3,7 @@ package dev.legate.server.http;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
@@ -36,8 +37,8 @@ public final class RequestContext {
   static final Key<UnaryOperator<String>> SSH_URL_FORMATTER = new Key<>("ssh-url-formatter");
 
   /** Writes the body of a response. */
-  public interface BodyWriter {
-    void writeTo(OutputStream output) throws IOException;
+  public interface BodyWriter<T> {
+    void writeTo(T output) throws IOException;
   }
 
   private final Context http;
@@ -161,7 +162,7 @@ public final class RequestContext {
   }
 
   /** Responds with what {@code writer} writes, once the handler has returned. */
-  public void respondBuffered(BodyWriter writer) {
+  public void respondBuffered(BodyWriter<OutputStream> writer) {
     var buffer = new ResponseBuffer(task.newReservation());
     try {
       writer.writeTo(buffer);
@@ -180,6 +181,16 @@ public final class RequestContext {
   public void respond(int status, Object body) {
     respondBuffered(output -> Json.MAPPER.writeValue(output, body));
     http.status(status).contentType(Json.CONTENT_TYPE);
+  }
+
+  /** Responds with JSON that has too many values to be built as a tree first. */
+  public void respondIncrementally(BodyWriter<JsonGenerator> writer) {
+    respondBuffered(output -> {
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+        writer.writeTo(generator);
+      }
+    });
+    http.contentType(Json.CONTENT_TYPE);
   }
 
   public void respondNoContent() {

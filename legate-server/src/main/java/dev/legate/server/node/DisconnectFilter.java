@@ -17,6 +17,10 @@ public final class DisconnectFilter extends Filter<ILoggingEvent> {
     boolean isCancelledStream =
         event.getLoggerName().startsWith("io.grpc.")
             && message.equals("Stream closed before write could take place");
-    return isAbortedResponse || isCancelledStream ? FilterReply.DENY : FilterReply.NEUTRAL;
+    // The eviction of a stalled client abandons a write.
+    boolean isAbandonedWrite = event.getLoggerName().equals("org.eclipse.jetty.util.Blocker");
+    return isAbandonedWrite || isAbortedResponse || isCancelledStream
+        ? FilterReply.DENY
+        : FilterReply.NEUTRAL;
   }
 }

@@ -2,8 +2,8 @@ package dev.legate.server.repository;
 
 import static dev.legate.server.catalog.GitHubJson.createObject;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.net.PercentEscaper;
 import dev.legate.core.proto.Project;
 import dev.legate.server.browse.CommitInfo;
@@ -11,7 +11,9 @@ import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.diff.FileChange;
 import dev.legate.server.diff.FileDiff;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
+import java.util.List;
 import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -20,6 +22,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 public final class CommitJson {
   private static final PercentEscaper PATH_ESCAPER = new PercentEscaper("/-._~", false);
   private static final int MAX_PATCH_LINES = 3000;
+  private static final int MAX_PATCH_LENGTH = 1 << 20;
 
   private final String apiUrl;
   private final String htmlUrl;
@@ -44,8 +47,7 @@ public final class CommitJson {
             .putNull("author")
             .putNull("committer");
     json.set("commit", renderGitCommit(commit).put("comment_count", 0));
-    ArrayNode parents = json.putArray("parents");
-    commit.parentIds().forEach(id -> parents.add(renderLink("/commits/", id)));
+    json.putPOJO("parents", renderParents("/commits/", commit));
     return json;
   }
 
@@ -72,7 +74,11 @@ public final class CommitJson {
       json.put("previous_filename", change.oldPath());
     }
     if (changeCount > 0 && changeCount <= MAX_PATCH_LINES) {
-      json.put("patch", diffs.readText(reader, file).formatPatch());
+      String patch = diffs.readText(reader, file).formatPatch();
+      if (patch.length() <= MAX_PATCH_LENGTH) {
+        ReaderMemory.getWorkingSet(reader).reserveResult(2L * patch.length());
+        json.put("patch", patch);
+      }
     }
     return json;
   }
@@ -93,8 +99,7 @@ public final class CommitJson {
         .putNull("signature")
         .putNull("payload")
         .putNull("verified_at");
-    ArrayNode parents = json.putArray("parents");
-    commit.parentIds().forEach(id -> parents.add(renderLink("/git/commits/", id)));
+    json.putPOJO("parents", renderParents("/git/commits/", commit));
     return json;
   }
 
@@ -113,6 +118,11 @@ public final class CommitJson {
       case RENAME -> "renamed";
       case COPY -> "copied";
     };
+  }
+
+  /** Returns a view, because a commit can have 170,000 parents. */
+  private List<ObjectNode> renderParents(String collection, CommitInfo commit) {
+    return Lists.transform(commit.parentIds(), id -> renderLink(collection, id));
   }
 
   private ObjectNode renderLink(String collection, ObjectId id) {

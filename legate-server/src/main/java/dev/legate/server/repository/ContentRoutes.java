@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -82,13 +81,18 @@ final class ContentRoutes {
     try (ObjectReader reader = request.repository().newObjectReader()) {
       ObjectNode json = renderEntry(request, commit.id(), entry, getSize(reader, entry));
       switch (entry.kind()) {
-        case DIRECTORY -> {
-          ArrayNode children = Json.array();
-          for (TreeEntry child : request.browser().listDirectory(request.repository(), entry)) {
-            children.add(renderEntry(request, commit.id(), child, getSize(reader, child)));
-          }
-          request.context().respond(children);
-        }
+        case DIRECTORY ->
+            request
+                .context()
+                .respondIncrementally(output -> {
+                  output.writeStartArray();
+                  for (TreeEntry child :
+                      request.browser().listDirectory(request.repository(), entry)) {
+                    output.writeTree(
+                        renderEntry(request, commit.id(), child, getSize(reader, child)));
+                  }
+                  output.writeEndArray();
+                });
         case FILE -> respondWithBlob(request, json, reader.open(entry.id()));
         case SYMLINK ->
             request
@@ -124,19 +128,25 @@ final class ContentRoutes {
         request.findObjectType(ref).equals(Optional.of(Constants.OBJ_TREE))
             ? ObjectId.fromString(ref)
             : request.resolveCommit(ref).treeId();
+    request.context().respondIncrementally(output -> writeTree(request, treeId, output));
+  }
+
+  private static void writeTree(RepositoryRequest request, ObjectId treeId, JsonGenerator output)
+      throws IOException {
     boolean recursive = request.context().queryParam("recursive").isPresent();
     String gitUrl = request.getApiUrl() + "/git/";
-    ObjectNode json =
-        Json.object().put("sha", treeId.name()).put("url", gitUrl + "trees/" + treeId.name());
-    ArrayNode entries = json.putArray("tree");
+    output.writeStartObject();
+    output.writeStringField("sha", treeId.name());
+    output.writeStringField("url", gitUrl + "trees/" + treeId.name());
+    output.writeArrayFieldStart("tree");
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       walk.addTree(treeId);
-      while (entries.size() < MAX_TREE_ENTRIES && walk.next()) {
+      int entryCount = 0;
+      for (; entryCount < MAX_TREE_ENTRIES && walk.next(); entryCount++) {
         String type = Constants.typeString(walk.getFileMode().getObjectType());
         ObjectId id = walk.getObjectId(0);
         ObjectNode entry =
-            entries
-                .addObject()
+            Json.object()
                 .put("path", walk.getPathString())
                 .put("mode", "%06o".formatted(walk.getRawMode(0)))
                 .put("type", type)
@@ -147,10 +157,11 @@ final class ContentRoutes {
         } else if (recursive && walk.isSubtree()) {
           walk.enterSubtree();
         }
+        output.writeTree(entry);
       }
-      request
-          .context()
-          .respond(json.put("truncated", entries.size() == MAX_TREE_ENTRIES && walk.next()));
+      output.writeEndArray();
+      output.writeBooleanField("truncated", entryCount == MAX_TREE_ENTRIES && walk.next());
+      output.writeEndObject();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,17 +68,30 @@ public final class RevisionRanges {
         snapshot.reader(), followTarget(snapshot, review, review.getCurrentRevision()));
   }
 
-  /** Returns the commits of {@code revision}, parents before children. */
+  /**
+   * Returns the commits of {@code revision}, parents before children. Each access parses one again,
+   * because all messages together may not fit in memory.
+   */
   public static List<RevCommit> listCommits(ObjectReader reader, Revision revision)
       throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
+      walk.setRetainBody(false);
       walk.sort(RevSort.TOPO);
       walk.markStart(walk.parseCommit(ObjectId.fromString(revision.getHeadId())));
       walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
       if (!revision.getParentId().isEmpty()) {
         walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
       }
-      return Lists.newArrayList(walk).reversed();
+      return Lists.transform(
+          Lists.newArrayList(walk).reversed(), commit -> parseCommit(reader, commit));
+    }
+  }
+
+  private static RevCommit parseCommit(ObjectReader reader, ObjectId id) {
+    try (RevWalk walk = new RevWalk(reader)) {
+      return walk.parseCommit(id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -92,6 +92,7 @@ final class UploadedCommits {
       }
       UploadedCommit earlier =
           byChangeId.put(changeId, describeCommit(commit).setChangeId(changeId).build());
+      commit.disposeBody();
       if (earlier != null) {
         throw refuseCommit(
             commit,

@@ -14,6 +14,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.Json;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,7 @@ final class RefEvents implements WebhookEvent.Source {
       try (ObjectReader reader = handle.objects().newReader();
           RevWalk walk = new RevWalk(reader)) {
         walk.setRetainBody(false);
+        ReaderMemory.getWorkingSet(reader).assumeStreaming();
         putCommits(payload, htmlUrl, walk, ref, baseId);
       } catch (MissingObjectException e) {
         // The ref has since been overwritten, and its commits were pruned or left out of a

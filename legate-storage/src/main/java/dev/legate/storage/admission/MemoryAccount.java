@@ -62,7 +62,7 @@ final class MemoryAccount implements AutoCloseable {
    * Adds {@code byteCount}, which may be negative, to the memory that the task is known to need.
    */
   void adjustUsage(long byteCount) {
-    if (reservedBytes + byteCount > getMaxBytes()) {
+    if (!closed && reservedBytes + byteCount > getMaxBytes()) {
       throw createFailure(
           Code.INVALID,
           "this needs more than %d MiB of memory, which is the limit for one operation on this server; do it in smaller parts"

@@ -6,7 +6,7 @@ package dev.legate.storage.admission;
  *
  * <p>The estimate has an upper bound, because a long scan retains little of what it reads. So it
  * limits how many large computations run at once. Each must bound its own memory, by paging,
- * streaming or a {@link Reservation}.
+ * streaming or reserving.
  */
 public interface WorkingSet {
   WorkingSet UNTRACKED = new WorkingSet() {};
@@ -15,8 +15,17 @@ public interface WorkingSet {
 
   default void addObject(long byteCount) {}
 
-  /** Accounts for a node of a commit graph, which a walk retains until it ends. */
-  default void addCommit() {}
+  /** Accounts for what a walk retains of a commit that it has loaded. */
+  default void addCommit(long byteCount) {}
+
+  /** Accounts for the paths that a walk may collect from a tree that it has loaded. */
+  default void addTree(long byteCount) {}
+
+  /** Reserves for a result that the task keeps. Unlike the estimate, this has no upper bound. */
+  default void reserveResult(long byteCount) {}
+
+  /** Like {@link #reserveResult}, for one step of the task. Only the largest step counts. */
+  default void reserveTemporary(long byteCount) {}
 
   /** Declares that the task holds a few objects at a time, so that only the largest one counts. */
   default void assumeStreaming() {}

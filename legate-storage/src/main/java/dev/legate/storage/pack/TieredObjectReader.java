@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closer;
 import dev.legate.storage.admission.Reservation;
+import dev.legate.storage.admission.WorkingSet;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.VerifyingInputStream;
 import java.io.BufferedInputStream;
@@ -90,7 +91,9 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
       throw new IncorrectObjectTypeException(id.copy(), typeHint);
     }
     if (loader.getType() == Constants.OBJ_COMMIT) {
-      source.getTask().getWorkingSet().addCommit();
+      getWorkingSet().addCommit(loader.getSize());
+    } else if (loader.getType() == Constants.OBJ_TREE) {
+      getWorkingSet().addTree(loader.getSize());
     }
     return loader;
   }
@@ -203,6 +206,10 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  WorkingSet getWorkingSet() {
+    return source.getTask().getWorkingSet();
   }
 
   /** Makes a pack writer look for deltas between objects that arrived in different pushes. */
@@ -323,7 +330,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
       if (isLarge() && size > sizeLimit) {
         throw new LargeObjectException.ExceedsLimit(sizeLimit, size);
       }
-      source.getTask().getWorkingSet().addObject(size);
+      getWorkingSet().addObject(size);
       byte[] bytes = new byte[(int) size];
       try (InputStream content = openStream()) {
         return detectCorruption(() -> {

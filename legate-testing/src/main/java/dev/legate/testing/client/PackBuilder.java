@@ -19,6 +19,15 @@ public final class PackBuilder {
   private final ByteArrayOutputStream entries = new ByteArrayOutputStream();
   private final Set<ObjectId> objectIds = new HashSet<>();
 
+  private int maxCompressedBytes = MAX_COMPRESSED_OBJECT_BYTES;
+
+  /** Returns a builder that compresses objects of every size. */
+  public static PackBuilder createCompressing() {
+    var builder = new PackBuilder();
+    builder.maxCompressedBytes = Integer.MAX_VALUE;
+    return builder;
+  }
+
   /** Adds an object of {@code type}, one of JGit's {@code OBJ_} constants, and returns its ID. */
   public ObjectId addObject(int type, byte[] content) {
     MessageDigest digest = Constants.newMessageDigest();
@@ -51,7 +60,7 @@ public final class PackBuilder {
   }
 
   private void writeDeflated(byte[] content) {
-    boolean isLarge = content.length > MAX_COMPRESSED_OBJECT_BYTES;
+    boolean isLarge = content.length > maxCompressedBytes;
     try (Deflater deflater =
         new Deflater(isLarge ? Deflater.NO_COMPRESSION : Deflater.BEST_SPEED)) {
       deflater.setInput(content);

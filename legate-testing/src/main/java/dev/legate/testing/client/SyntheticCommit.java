@@ -40,15 +40,23 @@ public record SyntheticCommit(ObjectId id, Map<String, ObjectId> files) {
       PackBuilder pack, List<ObjectId> parents, Map<String, ObjectId> sortedFiles, String message) {
     TreeFormatter tree = new TreeFormatter();
     sortedFiles.forEach((name, blobId) -> tree.append(name, FileMode.REGULAR_FILE, blobId));
+    return new SyntheticCommit(
+        addCommit(pack, pack.addObject(OBJ_TREE, tree.toByteArray()), parents, message),
+        sortedFiles);
+  }
+
+  /** Adds a commit of any tree to {@code pack}, and returns its ID. */
+  public static ObjectId addCommit(
+      PackBuilder pack, ObjectId treeId, List<ObjectId> parents, String message) {
     PersonIdent author = new PersonIdent("Test Author", "author@example.com");
     CommitBuilder commit = new CommitBuilder();
-    commit.setTreeId(pack.addObject(OBJ_TREE, tree.toByteArray()));
+    commit.setTreeId(treeId);
     commit.setParentIds(parents);
     commit.setAuthor(author);
     commit.setCommitter(author);
     commit.setMessage(message);
     try {
-      return new SyntheticCommit(pack.addObject(OBJ_COMMIT, commit.build()), sortedFiles);
+      return pack.addObject(OBJ_COMMIT, commit.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,10 +11,8 @@ import com.google.common.base.Ascii;
 import com.google.common.reflect.ClassPath;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.server.auth.Permission;
-import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.Route;
-import dev.legate.server.node.LegateNode;
 import dev.legate.testing.catalog.RouteCaller.Reply;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.ProcessResult;
@@ -91,13 +89,7 @@ class RouteTableTest {
             .nodesPerSite(4)
             .config("http.drainDelay", "0s")
             .start();
-    TestNode member = largeSite.primary().node(3);
-    largeSite.process(member).kill();
-    Path configFile = largeSite.local().getDirectory().configFile(member.name());
-    try (LegateNode node = LegateNode.start(NodeConfig.load(configFile))) {
-      routes = node.routes().listRoutes();
-    }
-    largeSite.recoverFromFaults();
+    routes = RouteTable.readRoutes(largeSite, largeSite.primary().node(3));
     TestCluster shared = TestCluster.shared();
     List<TestNode> siteNodes = List.of(shared.primary().node(0), shared.replica().node(0));
     fixtures =
