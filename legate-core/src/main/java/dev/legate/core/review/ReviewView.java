@@ -319,7 +319,14 @@ public final class ReviewView {
   /** Returns the status that counts for each context. Contexts ignore case, as on GitHub. */
   public List<CommitStatus> listLatestStatuses(String commitId) {
     Map<String, CommitStatus> byContext = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    listStatuses(commitId).forEach(status -> byContext.putIfAbsent(status.getContext(), status));
+    tables.scan(
+        ReviewTables.STATUSES,
+        Key.of(commitId),
+        ScanOrder.DESCENDING,
+        status -> {
+          byContext.putIfAbsent(status.getContext(), status);
+          return true;
+        });
     return List.copyOf(byContext.values());
   }
 
