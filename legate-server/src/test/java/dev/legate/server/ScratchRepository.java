@@ -55,10 +55,10 @@ public final class ScratchRepository implements AutoCloseable {
     return reader;
   }
 
-  /** Each commit is a second newer than the previous one. */
+  /** Commit times rise slowly, so that some are equal. */
   public ObjectId insertCommit(Map<String, TestFile> files, ObjectId... parents)
       throws IOException {
-    commitTime = commitTime.plusSeconds(1);
+    commitTime = commitTime.plusMillis(400);
     CommitBuilder commit = new CommitBuilder();
     commit.setTreeId(insertTree(files));
     commit.setParentIds(parents);

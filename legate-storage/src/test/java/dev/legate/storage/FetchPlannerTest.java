@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import dev.legate.storage.fetch.FetchPlanner;
+import dev.legate.storage.fetch.ObjectFilter;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,6 +46,29 @@ class FetchPlannerTest extends StoreFixture {
           node.verifyClone(haves.getFirst());
         }
       }
+    }
+  }
+
+  /** The history has two commits, each with two trees and one blob. */
+  @ParameterizedTest
+  @CsvSource({
+    "blob:none, 6",
+    "blob:limit=1k, 7",
+    "object:type=commit, 2",
+    "object:type=tree, 5",
+    "object:type=tag, 1",
+    "combine:object:type=blob+blob:limit=1k, 2"
+  })
+  void filtersWithBitmaps(String filter, int expectedCount) throws IOException {
+    history.commit("d/file", new byte[10]);
+    ObjectId tip = history.commit("d/file", new byte[1024]);
+    node.push(history, "main", tip);
+    node.repackFully();
+
+    try (var reader = node.objects.newReader()) {
+      var planner = new FetchPlanner(reader, List.of(tip), List.of(), List.of());
+      assertThat(planner.planPack(ObjectFilter.parse(filter), /* isThin= */ false).countObjects())
+          .isEqualTo(expectedCount);
     }
   }
 

@@ -33,7 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.transport.FilterSpec;
+import dev.legate.storage.fetch.ObjectFilter;
 
 /** One store with one project, driven through the real state machine. */
 final class TestNode implements AutoCloseable {
@@ -177,9 +177,9 @@ final class TestNode implements AutoCloseable {
     var output = new ByteArrayOutputStream();
     try (TieredObjectReader reader = objects.newReader()) {
       var planner = new FetchPlanner(reader, List.of(tip), haves, List.of());
-      Optional<OutgoingPack> smallPack = planner.planSmallPack(FilterSpec.NO_FILTER, isThin);
+      Optional<OutgoingPack> smallPack = planner.planSmallPack(ObjectFilter.NONE, isThin);
       OutgoingPack pack =
-          smallPack.isPresent() ? smallPack.get() : planner.planPack(FilterSpec.NO_FILTER, isThin);
+          smallPack.isPresent() ? smallPack.get() : planner.planPack(ObjectFilter.NONE, isThin);
       pack.writeTo(output, allowsOffsetDeltas);
     }
     return output.toByteArray();

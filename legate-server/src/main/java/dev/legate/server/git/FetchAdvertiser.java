@@ -1,5 +1,7 @@
 package dev.legate.server.git;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import java.io.IOException;
@@ -34,6 +36,9 @@ final class FetchAdvertiser {
   private final String headTarget;
   private final OutputStream output;
   private final PacketLineOut packets;
+
+  /** In version 0, what follows the first ref. */
+  private String pendingCapabilities = "";
 
   FetchAdvertiser(ProjectView view, RefListing listing, String defaultBranch, OutputStream output) {
     this.view = view;
@@ -70,30 +75,31 @@ final class FetchAdvertiser {
 
   /** Lists every ref, because a version 0 client can fetch only the names that it was shown. */
   void writeV0Refs(boolean stateless) throws IOException {
-    String capabilities = V0_CAPABILITIES + (stateless ? " no-done" : "");
     Optional<ListedRef> head = listing.find(headTarget);
-    List<String> lines = new ArrayList<>();
-    head.ifPresent(ref -> lines.add(ref.id().name() + " HEAD"));
+    pendingCapabilities =
+        "\0"
+            + V0_CAPABILITIES
+            + (stateless ? " no-done" : "")
+            + (head.isPresent() ? " symref=HEAD:" + headTarget : "");
+    if (head.isPresent()) {
+      writeRefLine(head.get().id().name() + " HEAD");
+    }
+    // The protocol requires the order of names, so review refs go between the others.
+    Deque<String> reviewPrefixes =
+        new ArrayDeque<>(List.of(RefNames.CHANGES_PREFIX, RefNames.PULL_PREFIX));
     for (ListedRef ref : listing.list("")) {
-      lines.add(ref.formatIdAndName());
+      String name = ref.name().toStringUtf8();
+      while (!reviewPrefixes.isEmpty() && reviewPrefixes.getFirst().compareTo(name) < 0) {
+        writeReviewRefs(reviewPrefixes.removeFirst());
+      }
+      writeRefLine(ref.formatIdAndName());
       if (ref.peeledId() != null) {
-        lines.add(ref.peeledId().name() + " " + ref.name().toStringUtf8() + "^{}");
+        writeRefLine(ref.peeledId().name() + " " + name + "^{}");
       }
     }
-    boolean empty = lines.isEmpty();
-    String firstLine = empty ? ObjectId.zeroId().name() + " capabilities^{}" : lines.removeFirst();
-    packets.writeString(
-        firstLine
-            + "\0"
-            + capabilities
-            + (head.isPresent() ? " symref=HEAD:" + headTarget : "")
-            + "\n");
-    for (String line : lines) {
-      packets.writeString(line + "\n");
-    }
-    // The protocol allows no ref after the line that stands for an empty repository.
-    if (!empty) {
-      writeReviewRefs("");
+    reviewPrefixes.forEach(this::writeReviewRefs);
+    if (!pendingCapabilities.isEmpty()) {
+      writeRefLine(ObjectId.zeroId().name() + " capabilities^{}");
     }
     packets.end();
   }
@@ -121,13 +127,18 @@ final class FetchAdvertiser {
     }
   }
 
+  private void writeRefLine(String line) throws IOException {
+    packets.writeString(line + pendingCapabilities + "\n");
+    pendingCapabilities = "";
+  }
+
   private void writeReviewRefs(String prefix) {
     view.refs()
         .scanReviewRefs(
             prefix,
             ref -> {
               try {
-                packets.writeString(ref.getObjectId() + " " + ref.getName() + "\n");
+                writeRefLine(ref.getObjectId() + " " + ref.getName());
                 return true;
               } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.errors.PackProtocolException;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.FilterSpec;
+import dev.legate.storage.fetch.ObjectFilter;
 
 /** The checked arguments of the {@code fetch} command of gitprotocol-v2(5). */
 final class FetchRequest {
@@ -73,11 +73,11 @@ final class FetchRequest {
     return number;
   }
 
-  FilterSpec parseFilter() throws PackProtocolException {
+  ObjectFilter parseFilter() {
     List<String> filters = listValues("filter");
     if (filters.size() > 1) {
       throw createProtocolError("a fetch can have only one filter");
     }
-    return filters.isEmpty() ? FilterSpec.NO_FILTER : FilterSpec.fromFilterLine(filters.getFirst());
+    return filters.isEmpty() ? ObjectFilter.NONE : ObjectFilter.parse(filters.getFirst());
   }
 }

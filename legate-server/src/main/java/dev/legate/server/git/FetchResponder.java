@@ -18,7 +18,7 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
-import org.eclipse.jgit.transport.FilterSpec;
+import dev.legate.storage.fetch.ObjectFilter;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;
 
@@ -34,7 +34,7 @@ record FetchResponder(
 
   void writeTo(OutputStream output) throws IOException {
     PacketLineOut packets = PacketLines.newWriter(output);
-    FilterSpec filter = request.parseFilter();
+    ObjectFilter filter = request.parseFilter();
     Optional<HistoryLimit> limit = parseHistoryLimit();
     try (TieredObjectReader reader = project.objects().newReader()) {
       FetchPlanner planner = createPlanner(reader);
@@ -59,7 +59,7 @@ record FetchResponder(
   private boolean acknowledge(FetchPlanner planner, PacketLineOut packets) throws IOException {
     packets.writeString("acknowledgments\n");
     List<ObjectId> commonCommits = planner.listCommonCommits();
-    writeIds("ACK", commonCommits, packets);
+    writeIds("ACK %s\n", commonCommits, packets);
     if (commonCommits.isEmpty()) {
       packets.writeString("NAK\n");
     }
@@ -71,9 +71,10 @@ record FetchResponder(
     return true;
   }
 
+  /** As in Git, these lines have no line feed; libgit2 would reject one. */
   static void writeShallowUpdate(ShallowUpdate update, PacketLineOut packets) throws IOException {
-    writeIds("shallow", update.shallow(), packets);
-    writeIds("unshallow", update.unshallow(), packets);
+    writeIds("shallow %s", update.shallow(), packets);
+    writeIds("unshallow %s", update.unshallow(), packets);
   }
 
   /**
@@ -84,13 +85,13 @@ record FetchResponder(
    */
   void writePack(
       FetchPlanner planner,
-      FilterSpec filter,
+      ObjectFilter filter,
       List<String> announcement,
       int maxPacketBytes,
       OutputStream output)
       throws IOException {
     // A partial clone may lack any base.
-    boolean isThin = request.hasArgument("thin-pack") && filter.isNoOp();
+    boolean isThin = request.hasArgument("thin-pack") && filter.allowsEverything();
     OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
     int packetBytes = pack == null ? maxPacketBytes : Math.min(maxPacketBytes, SMALL_PACKET_BYTES);
     if (pack == null) {
@@ -170,10 +171,10 @@ record FetchResponder(
     return tips;
   }
 
-  private static void writeIds(String key, List<? extends ObjectId> ids, PacketLineOut packets)
+  private static void writeIds(String format, List<? extends ObjectId> ids, PacketLineOut packets)
       throws IOException {
     for (ObjectId id : ids) {
-      packets.writeString(key + " " + id.name() + "\n");
+      packets.writeString(format.formatted(id.name()));
     }
   }
 }

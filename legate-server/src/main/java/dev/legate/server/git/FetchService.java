@@ -91,7 +91,7 @@ public final class FetchService {
       }
       return command.isPresent();
 
-    } catch (RefusedException | PackProtocolException | IllegalArgumentException e) {
+    } catch (RefusedException | IllegalArgumentException e) {
       PacketLines.newWriter(output)
           .writeString("ERR " + PacketLines.sanitize(String.valueOf(e.getMessage())) + "\n");
       return false;

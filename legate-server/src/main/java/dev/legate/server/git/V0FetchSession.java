@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.util.regex.Pattern;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.FilterSpec;
+import dev.legate.storage.fetch.ObjectFilter;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;
@@ -30,6 +31,7 @@ final class V0FetchSession {
   private static final ImmutableSet<String> ARGUMENT_CAPABILITIES =
       ImmutableSet.of("thin-pack", "no-progress", "include-tag", "ofs-delta", "deepen-relative");
 
+  private static final Pattern WANT_WITH_CAPABILITIES = Pattern.compile("^(want \\S++) .*");
   private static final String HAVE_PREFIX = "have ";
 
   private final boolean stateless;
@@ -70,13 +72,14 @@ final class V0FetchSession {
     }
     capabilities = Set.copyOf(words.subList(2, words.size()));
     capabilities.forEach(PacketLines::checkObjectFormat);
-    arguments.set(0, "want " + words.get(1));
+    // Git tolerates capabilities after every want.
+    arguments.replaceAll(line -> WANT_WITH_CAPABILITIES.matcher(line).replaceFirst("$1"));
     arguments.addAll(Sets.intersection(ARGUMENT_CAPABILITIES, capabilities));
     return Optional.of(new FetchRequest(new FetchCommand("fetch", arguments)));
   }
 
   void writeResponse(FetchResponder responder) throws IOException {
-    FilterSpec filter = responder.request().parseFilter();
+    ObjectFilter filter = responder.request().parseFilter();
     Optional<HistoryLimit> limit = responder.parseHistoryLimit();
     try (TieredObjectReader reader = responder.project().objects().newReader()) {
       FetchPlanner planner = responder.createPlanner(reader);

@@ -1,5 +1,7 @@
 package dev.legate.storage.fetch;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
@@ -27,7 +29,6 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevObject;
 import org.eclipse.jgit.revwalk.RevTag;
 import org.eclipse.jgit.revwalk.RevTree;
-import org.eclipse.jgit.transport.FilterSpec;
 
 /** Finds what one fetch must send. Wants and haves are the terms of gitprotocol-v2(5). */
 public final class FetchPlanner {
@@ -107,7 +108,7 @@ public final class FetchPlanner {
    * Returns the pack if it is small. It compares only equal paths, so a moved or copied file is
    * sent again.
    */
-  public Optional<OutgoingPack> planSmallPack(FilterSpec filter, boolean isThin)
+  public Optional<OutgoingPack> planSmallPack(ObjectFilter filter, boolean isThin)
       throws IOException {
     if (haves.isEmpty() && findBitmaps(filter).isPresent()) {
       return Optional.empty();
@@ -117,12 +118,12 @@ public final class FetchPlanner {
       return Optional.empty();
     }
     TreeCollector collector = new TreeCollector(reader, filter, isThin, MAX_SMALL_PACK_BYTES);
-    collectObjects(commits.get(), collector);
+    collectObjects(commits.get(), filter, collector);
     return collector.isOverBudget() ? Optional.empty() : Optional.of(collector.getPack());
   }
 
   /** Returns a pack of any size, at a cost that can grow with the size of the project. */
-  public OutgoingPack planPack(FilterSpec filter, boolean isThin) throws IOException {
+  public OutgoingPack planPack(ObjectFilter filter, boolean isThin) throws IOException {
     Optional<BitmapIndex> bitmaps = findBitmaps(filter);
     if (bitmaps.isPresent()) {
       return planWithBitmaps(bitmaps.get(), filter, isThin);
@@ -136,7 +137,7 @@ public final class FetchPlanner {
         }
       }
     }
-    collectObjects(commits, collector);
+    collectObjects(commits, filter, collector);
     return collector.getPack();
   }
 
@@ -174,9 +175,12 @@ public final class FetchPlanner {
     return walk.listRange(listRequestedCommits(), haves, maxCount);
   }
 
-  private void collectObjects(Set<RevCommit> commits, TreeCollector collector) throws IOException {
+  private void collectObjects(Set<RevCommit> commits, ObjectFilter filter, TreeCollector collector) throws IOException {
+    Set<RevCommit> sentCommits = filter.allowsType(OBJ_COMMIT) ? commits : listRequestedCommits();
     for (RevCommit commit : CommitWalk.sortParentsFirst(commits)) {
-      collector.addObject(commit);
+      if (sentCommits.contains(commit)) {
+        collector.addObject(commit);
+      }
       collector.addRootTree(
           commit.getTree(), listBases(commit).stream().map(RevCommit::getTree).toList());
     }
@@ -202,13 +206,13 @@ public final class FetchPlanner {
   }
 
   /** Bitmaps know neither shallow boundaries nor depths, and gain nothing without commits. */
-  private Optional<BitmapIndex> findBitmaps(FilterSpec filter) throws IOException {
-    return shallows.isEmpty() && filter.getTreeDepthLimit() < 0 && !listRequestedCommits().isEmpty()
+  private Optional<BitmapIndex> findBitmaps(ObjectFilter filter) throws IOException {
+    return shallows.isEmpty() && !filter.limitsDepth() && !listRequestedCommits().isEmpty()
         ? Optional.ofNullable(reader.getBitmapIndex())
         : Optional.empty();
   }
 
-  private OutgoingPack planWithBitmaps(BitmapIndex bitmaps, FilterSpec filter, boolean isThin)
+  private OutgoingPack planWithBitmaps(BitmapIndex bitmaps, ObjectFilter filter, boolean isThin)
       throws IOException {
     BitmapWalker walker =
         new BitmapWalker(
@@ -224,13 +228,17 @@ public final class FetchPlanner {
     BitmapBuilder missing =
         walker.findObjects(wants, common, /* ignoreMissing= */ false).andNot(common);
     OutgoingPack pack = new OutgoingPack(reader, isThin ? common::contains : _ -> false);
-    if (filter.isNoOp()) {
+    if (filter.allowsEverything()) {
       pack.addAll(missing);
     } else {
+      // Only a request reaches a tag, and no filter omits what is requested.
+      Set<ObjectId> requestedCommits = Set.copyOf(listRequestedCommits());
       for (BitmapObject object : missing) {
-        if (object.getType() != OBJ_BLOB
-            || TreeCollector.passesBlobFilter(reader, filter, object.getObjectId())) {
-          pack.add(object.getObjectId());
+        ObjectId id = object.getObjectId();
+        if (object.getType() == OBJ_BLOB
+            ? TreeCollector.passesBlobFilter(reader, filter, id)
+            : (filter.allowsType(object.getType()) || object.getType() == OBJ_TAG || requestedCommits.contains(id))) {
+          pack.add(id);
         }
       }
     }

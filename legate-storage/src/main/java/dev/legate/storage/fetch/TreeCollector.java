@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.transport.FilterSpec;
 import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 
 /**
@@ -34,13 +33,13 @@ final class TreeCollector {
   private record Visit(ObjectId id, int depth) {}
 
   private final TieredObjectReader reader;
-  private final FilterSpec filter;
+  private final ObjectFilter filter;
   private final OutgoingPack pack;
 
   /** Objects that the client is known to have. */
   private final Set<ObjectId> coveredIds = new HashSet<>();
 
-  /** With a depth limit, a tree has other content to send at each depth. */
+  /** Used if the pack omits trees, or if a depth limit gives a tree other content at each depth. */
   private final Set<Visit> visits = new HashSet<>();
 
   private final Deque<PendingTree> pendingTrees = new ArrayDeque<>();
@@ -48,7 +47,7 @@ final class TreeCollector {
   private long remainingBytes;
 
   /** Collecting stops once the inflated objects exceed {@code maxBytes}. */
-  TreeCollector(TieredObjectReader reader, FilterSpec filter, boolean isThin, long maxBytes) {
+  TreeCollector(TieredObjectReader reader, ObjectFilter filter, boolean isThin, long maxBytes) {
     this.reader = reader;
     this.filter = filter;
     pack = new OutgoingPack(reader, isThin ? coveredIds::contains : _ -> false);
@@ -66,7 +65,7 @@ final class TreeCollector {
 
   /** Excludes all that {@code tree} reaches, even if it appears under another path. */
   void excludeTree(ObjectId tree) throws IOException {
-    if (!filter.allowsType(OBJ_TREE) || filter.getTreeDepthLimit() == 0) {
+    if (!filter.allowsDepth(0)) {
       return;
     }
     Deque<ObjectId> trees = new ArrayDeque<>();
@@ -106,12 +105,15 @@ final class TreeCollector {
   }
 
   private void addTree(ObjectId id, List<? extends ObjectId> bases, int depth) throws IOException {
+    boolean isSent = filter.allowsType(OBJ_TREE);
     boolean isNew =
-        filter.getTreeDepthLimit() < 0
+        isSent && !filter.limitsDepth()
             ? !pack.contains(id)
             : addToSet(visits, new Visit(id, depth));
-    if (isNew && isWithinDepth(depth) && !coveredIds.contains(id)) {
-      addObject(id);
+    if (isNew && filter.allowsDepth(depth) && !coveredIds.contains(id)) {
+      if (isSent) {
+        addObject(id);
+      }
       noteBases(bases);
       pendingTrees.push(new PendingTree(id, bases, depth));
     }
@@ -120,7 +122,7 @@ final class TreeCollector {
   private void addPendingTrees() throws IOException {
     while (!pendingTrees.isEmpty() && !isOverBudget()) {
       PendingTree tree = pendingTrees.pop();
-      if (isWithinDepth(tree.depth() + 1)) {
+      if (filter.allowsDepth(tree.depth() + 1)) {
         addChangedEntries(tree);
       }
     }
@@ -168,7 +170,7 @@ final class TreeCollector {
   /** A pushed object is most often stored as a delta of its earlier version. */
   private void noteBases(List<? extends ObjectId> earlierVersions) {
     // A filter may have omitted them, or a part of their content.
-    if (filter.isNoOp()) {
+    if (filter.allowsEverything()) {
       earlierVersions.stream().filter(id -> !pack.contains(id)).forEach(this::markCovered);
     }
   }
@@ -186,15 +188,10 @@ final class TreeCollector {
     return isNew;
   }
 
-  static boolean passesBlobFilter(TieredObjectReader reader, FilterSpec filter, ObjectId id)
+  static boolean passesBlobFilter(TieredObjectReader reader, ObjectFilter filter, ObjectId id)
       throws IOException {
     return filter.allowsType(OBJ_BLOB)
-        && (filter.getBlobLimit() < 0
-            || reader.getObjectSize(id, OBJ_BLOB) < filter.getBlobLimit());
-  }
-
-  private boolean isWithinDepth(int depth) {
-    return filter.getTreeDepthLimit() < 0 || depth < filter.getTreeDepthLimit();
+        && (!filter.limitsBlobSize() || reader.getObjectSize(id, OBJ_BLOB) < filter.blobSizeLimit());
   }
 
   private CanonicalTreeParser openTree(ObjectId id) throws IOException {

@@ -46,6 +46,7 @@ class FetchComparisonTest {
         "clone --filter=blob:none --depth=2; push; fetch --deepen=1",
         "clone --filter=blob:limit=1000; push; fetch",
         "clone --filter=tree:2; push; fetch",
+        "clone --filter=blob:none --filter=tree:2; push; fetch",
       })
   void receivesWhatGitItselfSends(String steps) throws IOException {
     StockGit origin = StockGit.init(directory.resolve("origin"), url);

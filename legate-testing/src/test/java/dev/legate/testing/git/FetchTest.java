@@ -163,8 +163,8 @@ class FetchTest {
     pushCommits(1);
     String unknownId = "1".repeat(40);
 
-    assertThat(author.tryRun("clone", "--filter=object:type=tag", url, "clone").stderr())
-        .contains("remote error", "object:type=tag");
+    assertThat(author.tryRun("clone", "--filter=sparse:oid=main:paths", url, "clone").stderr())
+        .contains("remote error", "sparse:oid=main:paths");
     assertThat(author.tryRun("fetch", "origin", unknownId).stderr())
         .contains("remote error", unknownId);
   }
