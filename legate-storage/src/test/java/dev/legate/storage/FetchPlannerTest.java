@@ -1,16 +1,16 @@
 package dev.legate.storage;
 
-import dev.legate.storage.fetch.FetchPlanner;
-import dev.legate.storage.fetch.ObjectFilter;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.storage.fetch.FetchPlanner;
+import dev.legate.storage.fetch.ObjectFilter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchPlannerTest extends StoreFixture {

@@ -17,6 +17,7 @@ import dev.legate.core.proto.TrimLog;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.fetch.FetchPlanner;
+import dev.legate.storage.fetch.ObjectFilter;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.TieredObjectReader;
@@ -33,7 +34,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
-import dev.legate.storage.fetch.ObjectFilter;
 
 /** One store with one project, driven through the real state machine. */
 final class TestNode implements AutoCloseable {

@@ -1,13 +1,13 @@
 package dev.legate.server.git;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.Constants;

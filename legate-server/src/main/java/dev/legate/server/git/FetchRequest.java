@@ -5,11 +5,10 @@ import static dev.legate.server.git.PacketLines.createProtocolError;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
+import dev.legate.storage.fetch.ObjectFilter;
 import java.util.List;
 import java.util.Set;
-import org.eclipse.jgit.errors.PackProtocolException;
 import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.storage.fetch.ObjectFilter;
 
 /** The checked arguments of the {@code fetch} command of gitprotocol-v2(5). */
 final class FetchRequest {

@@ -5,6 +5,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;
+import dev.legate.storage.fetch.ObjectFilter;
 import dev.legate.storage.fetch.ShallowUpdate;
 import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.TieredObjectReader;
@@ -18,7 +19,6 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
-import dev.legate.storage.fetch.ObjectFilter;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;
 

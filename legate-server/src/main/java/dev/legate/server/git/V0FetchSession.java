@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.util.regex.Pattern;
 import static dev.legate.server.git.PacketLines.createProtocolError;
 
 import com.google.common.base.Splitter;
@@ -8,6 +7,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;
+import dev.legate.storage.fetch.ObjectFilter;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.storage.fetch.ObjectFilter;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.eclipse.jgit.transport.PacketLineOut;
 import org.eclipse.jgit.transport.SideBandOutputStream;

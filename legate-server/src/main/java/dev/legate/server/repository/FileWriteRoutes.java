@@ -19,25 +19,21 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.review.TreeEditor;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.eclipse.jgit.dircache.DirCache;
-import org.eclipse.jgit.dircache.DirCacheBuilder;
-import org.eclipse.jgit.dircache.DirCacheEditor;
-import org.eclipse.jgit.dircache.DirCacheEntry;
-import org.eclipse.jgit.dircache.InvalidPathException;
-import org.eclipse.jgit.errors.DirCacheNameConflictException;
+import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectChecker;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
-import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.lib.TreeFormatter;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.jspecify.annotations.Nullable;
 
@@ -136,14 +132,20 @@ final class FileWriteRoutes {
     try (ObjectReader reader = quarantine.newReader();
         RevWalk walk = new RevWalk(reader)) {
       CommitBuilder commit = describeCommit(request, body);
-      DirCache index = DirCache.newInCore();
-      if (!oldId.isEmpty()) {
-        RevCommit parent = walk.parseCommit(ObjectId.fromString(oldId));
-        commit.setParentId(parent);
-        index = DirCache.read(reader, parent.getTree());
+      ObjectId oldTreeId;
+      if (oldId.isEmpty()) {
+        oldTreeId = quarantine.inserter().insert(new TreeFormatter());
+      } else {
+        commit.setParentId(ObjectId.fromString(oldId));
+        oldTreeId = walk.parseTree(ObjectId.fromString(oldId));
       }
-      replaceEntry(index, request.context().pathParam("path"), body.sha(), blobId);
-      commit.setTreeId(index.writeTree(quarantine.inserter()));
+      TreeEditor tree = new TreeEditor(reader, quarantine.inserter(), oldTreeId);
+      String path = request.context().pathParam("path");
+      replaceFile(tree, path, body.sha(), blobId);
+      commit.setTreeId(
+          tree.writeTree(_ -> {
+            throw createPathError(path);
+          }));
       ObjectId commitId = quarantine.inserter().insert(commit);
       writer.updateRef(
           request,
@@ -171,46 +173,43 @@ final class FileWriteRoutes {
     return commit;
   }
 
-  private static void replaceEntry(
-      DirCache index, String path, @Nullable String expectedSha, @Nullable ObjectId blobId) {
-    DirCacheEntry previous = index.getEntry(path);
-    if (previous == null && (blobId == null || expectedSha != null)) {
+  private static void replaceFile(
+      TreeEditor tree, String path, @Nullable String expectedSha, @Nullable ObjectId blobId)
+      throws IOException {
+    String rawPath = TreeEditor.toRawPath(path);
+    TreeEditor.Entry previous = tree.getFile(rawPath);
+    if (!previous.isPresent() && (blobId == null || expectedSha != null)) {
       throw HttpError.notFound("No file named " + path);
     }
-    if (previous != null) {
+    if (previous.isPresent()) {
       if (expectedSha == null) {
         throw HttpError.invalid("sha is required, because %s exists".formatted(path));
       }
-      if (!previous.getObjectId().name().equalsIgnoreCase(expectedSha)) {
+      if (!previous.id().name().equalsIgnoreCase(expectedSha)) {
         throw new RefusedException(
             Code.CONFLICT, "%s does not match %s".formatted(path, expectedSha));
       }
-      DirCacheEditor editor = index.editor();
-      editor.add(new DirCacheEditor.DeletePath(path));
-      editor.finish();
     }
-    if (blobId != null) {
-      addEntry(
-          index, path, previous == null ? FileMode.REGULAR_FILE : previous.getFileMode(), blobId);
-    }
+    tree.putFile(
+        rawPath, blobId == null ? TreeEditor.Entry.ABSENT : createEntry(path, previous, blobId));
   }
 
-  private static void addEntry(DirCache index, String path, FileMode mode, ObjectId blobId) {
-    if (mode.getObjectType() != Constants.OBJ_BLOB) {
+  private static TreeEditor.Entry createEntry(
+      String path, TreeEditor.Entry previous, ObjectId blobId) {
+    if (FileMode.GITLINK.equals(previous.mode())) {
       throw HttpError.invalid(path + " is a submodule");
     }
     try {
-      DirCacheEntry entry = new DirCacheEntry(path);
-      entry.setFileMode(mode);
-      entry.setObjectId(blobId);
-      DirCacheBuilder builder = index.builder();
-      builder.add(entry);
-      IntStream.range(0, index.getEntryCount()).mapToObj(index::getEntry).forEach(builder::add);
-      builder.finish();
-    } catch (InvalidPathException | DirCacheNameConflictException e) {
-      throw HttpError.invalid(
-          "The path is invalid, or conflicts with a file or directory: " + path);
+      new ObjectChecker().checkPath(path);
+    } catch (CorruptObjectException e) {
+      throw createPathError(path);
     }
+    return new TreeEditor.Entry(
+        previous.isPresent() ? previous.mode() : FileMode.REGULAR_FILE.getBits(), blobId);
+  }
+
+  private static RuntimeException createPathError(String path) {
+    return HttpError.invalid("The path is invalid, or conflicts with a file or directory: " + path);
   }
 
   private static byte[] decodeContent(FileBody body) {

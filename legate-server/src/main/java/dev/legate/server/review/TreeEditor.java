@@ -63,9 +63,14 @@ public final class TreeEditor {
     return new String(rawPath.getBytes(ISO_8859_1), UTF_8);
   }
 
+  /** Returns {@link Entry#ABSENT} if there is nothing, or a directory, at {@code rawPath}. */
+  public Entry getFile(String rawPath) throws IOException {
+    return openParent(rawPath).getOrDefault(getName(rawPath), Entry.ABSENT);
+  }
+
   /** Adds or replaces the file at {@code rawPath}, or deletes it for {@link Entry#ABSENT}. */
   public void putFile(String rawPath, Entry file) throws IOException {
-    openParent(rawPath).put(rawPath.substring(rawPath.lastIndexOf('/') + 1), file);
+    openParent(rawPath).put(getName(rawPath), file);
   }
 
   /**
@@ -101,6 +106,10 @@ public final class TreeEditor {
       }
     }
     return treeId;
+  }
+
+  private static String getName(String rawPath) {
+    return rawPath.substring(rawPath.lastIndexOf('/') + 1);
   }
 
   private Map<String, Entry> openParent(String rawPath) throws IOException {

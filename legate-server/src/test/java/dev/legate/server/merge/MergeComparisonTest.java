@@ -39,7 +39,7 @@ class MergeComparisonTest {
       while read -r ours theirs; do
         output=$(git merge-tree --write-tree --messages "$ours" "$theirs")
         case $?:$output in
-          1:* | 0:*"CONFLICT (rename involved"* | 0:*"CONFLICT (implicit dir rename"*) echo conflict ;;
+          1:* | 0:*CONFLICT*rename*) echo conflict ;;
           0:*) printf '%.40s\\n' "$output" ;;
           134:*) echo aborted ;;
           *) exit 1 ;;

@@ -1,9 +1,9 @@
 package dev.legate.storage.fetch;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
@@ -175,7 +175,8 @@ public final class FetchPlanner {
     return walk.listRange(listRequestedCommits(), haves, maxCount);
   }
 
-  private void collectObjects(Set<RevCommit> commits, ObjectFilter filter, TreeCollector collector) throws IOException {
+  private void collectObjects(Set<RevCommit> commits, ObjectFilter filter, TreeCollector collector)
+      throws IOException {
     Set<RevCommit> sentCommits = filter.allowsType(OBJ_COMMIT) ? commits : listRequestedCommits();
     for (RevCommit commit : CommitWalk.sortParentsFirst(commits)) {
       if (sentCommits.contains(commit)) {
@@ -237,7 +238,9 @@ public final class FetchPlanner {
         ObjectId id = object.getObjectId();
         if (object.getType() == OBJ_BLOB
             ? TreeCollector.passesBlobFilter(reader, filter, id)
-            : (filter.allowsType(object.getType()) || object.getType() == OBJ_TAG || requestedCommits.contains(id))) {
+            : (filter.allowsType(object.getType())
+                || object.getType() == OBJ_TAG
+                || requestedCommits.contains(id))) {
           pack.add(id);
         }
       }

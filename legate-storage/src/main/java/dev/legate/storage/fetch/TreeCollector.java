@@ -191,7 +191,8 @@ final class TreeCollector {
   static boolean passesBlobFilter(TieredObjectReader reader, ObjectFilter filter, ObjectId id)
       throws IOException {
     return filter.allowsType(OBJ_BLOB)
-        && (!filter.limitsBlobSize() || reader.getObjectSize(id, OBJ_BLOB) < filter.blobSizeLimit());
+        && (!filter.limitsBlobSize()
+            || reader.getObjectSize(id, OBJ_BLOB) < filter.blobSizeLimit());
   }
 
   private CanonicalTreeParser openTree(ObjectId id) throws IOException {

@@ -1,6 +1,5 @@
 package dev.legate.testing.git;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.StockGit;

@@ -37,7 +37,8 @@ class UploadPackComparisonTest {
     for (int index = 0; index < 5; index++) {
       // With an unchanged file, Git would send more than a deepening client needs.
       git.runInShell(
-          "mkdir -p d/d && for f in f d/f d/d/f; do (echo $f; seq %d) > $f; done".formatted(140 * index));
+          "mkdir -p d/d && for f in f d/f d/d/f; do (echo $f; seq %d) > $f; done"
+              .formatted(140 * index));
       git.run("add", ".");
       git.run("commit", "--message=Commit");
     }
@@ -52,7 +53,8 @@ class UploadPackComparisonTest {
     git.run("push", "origin", "HEAD:refs/for/main");
     git.run("clone", "--mirror", url, "mirror");
 
-    List<String> actual = readPackets("curl -fsS '%s/info/refs?service=git-upload-pack'".formatted(url));
+    List<String> actual =
+        readPackets("curl -fsS '%s/info/refs?service=git-upload-pack'".formatted(url));
 
     assertThat(actual.subList(2, actual.size()))
         .isEqualTo(readPackets("git upload-pack --advertise-refs mirror"));
@@ -135,12 +137,15 @@ class UploadPackComparisonTest {
 
   private String encodeRequest(String request) {
     return Splitter.on('|')
-        .splitToStream(REVISION.matcher(request).replaceAll(name -> git.resolveRevision(name.group(1))))
+        .splitToStream(
+            REVISION.matcher(request).replaceAll(name -> git.resolveRevision(name.group(1))))
         .map(line -> line.startsWith("000") ? line : "%04x%s\n".formatted(line.length() + 5, line))
         .collect(Collectors.joining());
   }
 
-  /** Returns the packets that {@code command} prints, without capabilities, and then the pack's IDs. */
+  /**
+   * Returns the packets that {@code command} prints, without capabilities, and then the pack's IDs.
+   */
   private List<String> readPackets(String command) throws IOException {
     git.runInShell(command + " > response");
     String response = Files.readString(git.directory().resolve("response"), ISO_8859_1);

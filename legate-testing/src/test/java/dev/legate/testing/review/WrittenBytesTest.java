@@ -78,6 +78,32 @@ class WrittenBytesTest {
         .contains("author Test Author <author@example.com> 1790000000000000000 +0530\n");
   }
 
+  @Test
+  void writingAFileLeavesOtherDirectoriesAsTheyAre() {
+    git.runInShell(
+        """
+        old=$(printf '100664 blob %s\\tfile\\n040000 tree %s\\tempty\\n' \\
+          $(git rev-parse HEAD:app.txt) $(git mktree < /dev/null) | git mktree)
+        root=$(printf '040000 tree %s\\told\\n' $old | git mktree)
+        git update-ref HEAD $(git commit-tree -p HEAD -m Old $root) && git push origin main
+        """);
+    var api = fixture.replica.api(fixture.asha);
+    Map<String, String> file = Map.of("message", "Add a file", "content", "eA==");
+
+    api.put(fixture.project.apiPath("/contents/new/file"), file);
+
+    assertThat(fixture.fetchAndRun("rev-parse", "FETCH_HEAD:old").strip())
+        .isEqualTo(git.resolveRevision("HEAD:old"));
+    assertThat(git.run("show", "FETCH_HEAD:new/file").stdout()).isEqualTo("x");
+    for (String path : List.of("old", "old/file/below", ".git/config")) {
+      ReviewFixture.assertRefused(
+          api.send("PUT", fixture.project.apiPath("/contents/" + path), file),
+          422,
+          "path is invalid");
+    }
+    api.put(fixture.cluster.createProject(fixture.asha).apiPath("/contents/first"), file);
+  }
+
   private void approveAndMerge(int number, String method) {
     fixture.approveReview(fixture.replica, fixture.ben, number);
     fixture.tryMerge(fixture.replica, number, Map.of("merge_method", method)).requireSuccess();
