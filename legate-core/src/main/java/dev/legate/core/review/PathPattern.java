@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -51,7 +50,7 @@ public final class PathPattern {
   }
 
   boolean matches(List<String> pathSegments) {
-    return matchSequence(
+    return Wildcards.matchSequence(
         segments.size(),
         pathSegments.size(),
         patternIndex -> segments.get(patternIndex).equals(ANY_SEGMENTS),
@@ -89,40 +88,12 @@ public final class PathPattern {
       return false;
     }
     int[] codePoints = name.codePoints().toArray();
-    return matchSequence(
+    return Wildcards.matchSequence(
         pattern.length,
         codePoints.length,
         patternIndex -> pattern[patternIndex] == ANY_CHARACTERS,
         (patternIndex, nameIndex) ->
             pattern[patternIndex] == ANY_CHARACTER
                 || pattern[patternIndex] == codePoints[nameIndex]);
-  }
-
-  /** Wildcard matching that backtracks only to the latest wildcard. */
-  private static boolean matchSequence(
-      int patternLength, int inputLength, IntPredicate isWildcard, ElementMatcher matcher) {
-    int patternIndex = 0;
-    int inputIndex = 0;
-    int wildcardIndex = -1;
-    int resumeIndex = 0;
-    while (inputIndex < inputLength) {
-      if (patternIndex < patternLength && isWildcard.test(patternIndex)) {
-        wildcardIndex = patternIndex++;
-        resumeIndex = inputIndex;
-      } else if (patternIndex < patternLength && matcher.matches(patternIndex, inputIndex)) {
-        patternIndex++;
-        inputIndex++;
-      } else if (wildcardIndex >= 0) {
-        patternIndex = wildcardIndex + 1;
-        inputIndex = ++resumeIndex;
-      } else {
-        return false;
-      }
-    }
-    return IntStream.range(patternIndex, patternLength).allMatch(isWildcard);
-  }
-
-  private interface ElementMatcher {
-    boolean matches(int patternIndex, int inputIndex);
   }
 }

@@ -107,7 +107,7 @@ final class TreeCollector {
   private void addTree(ObjectId id, List<? extends ObjectId> bases, int depth) throws IOException {
     boolean isSent = filter.allowsType(OBJ_TREE);
     boolean isNew =
-        isSent && !filter.limitsDepth()
+        (isSent && !filter.limitsDepth())
             ? !pack.contains(id)
             : addToSet(visits, new Visit(id, depth));
     if (isNew && filter.allowsDepth(depth) && !coveredIds.contains(id)) {

@@ -28,7 +28,7 @@ record AttributesFile(List<Rule> rules, Map<String, List<Assignment>> macros) {
   /** {@code value} is a text or one of the constants of {@link Attributes}. */
   record Assignment(String name, String value) {}
 
-  record Rule(PathPattern pattern, List<Assignment> assignments) {}
+  record Rule(AttributePattern pattern, List<Assignment> assignments) {}
 
   /** Skips the lines that Git skips. {@code text} holds each byte as one character. */
   static AttributesFile parse(String text) {
@@ -56,7 +56,7 @@ record AttributesFile(List<Rule> rules, Map<String, List<Assignment>> macros) {
     if (pattern.startsWith(MACRO_PREFIX)) {
       macros.put(pattern.substring(MACRO_PREFIX.length()), assignments);
     } else if (!pattern.startsWith("!")) {
-      rules.add(new Rule(new PathPattern(pattern), assignments));
+      rules.add(new Rule(new AttributePattern(pattern), assignments));
     }
   }
 

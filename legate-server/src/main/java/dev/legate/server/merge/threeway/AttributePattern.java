@@ -3,6 +3,7 @@ package dev.legate.server.merge.threeway;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import dev.legate.core.review.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -10,7 +11,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** A pattern of gitattributes(5), matched against the bytes of a file's path. */
-final class PathPattern {
+final class AttributePattern {
   private static final String NAMED_CLASS =
       "\\[:(alnum|alpha|blank|cntrl|digit|graph|lower|print|punct|space|upper|xdigit):]";
   private static final Pattern TOKEN =
@@ -29,7 +30,7 @@ final class PathPattern {
 
   private final List<Element<String>> segments = new ArrayList<>();
 
-  PathPattern(String pattern) {
+  AttributePattern(String pattern) {
     String anchored = pattern.contains("/") ? pattern.replaceFirst("^/", "") : "**/" + pattern;
     List<Element<Character>> tokens = new ArrayList<>();
     for (MatchResult token : TOKEN.matcher(anchored).results().toList()) {
@@ -52,30 +53,16 @@ final class PathPattern {
     return matchesAll(segments, path, budget);
   }
 
-  /** Backtracks only to the last wildcard, which suffices and takes quadratic time at worst. */
   private static <T> boolean matchesAll(
       List<Element<T>> elements, List<T> items, MergeBudget budget) {
-    int elementIndex = 0;
-    int itemIndex = 0;
-    int retryElementIndex = -1;
-    int retryItemIndex = 0;
-    while (itemIndex < items.size()) {
-      budget.addSteps(4);
-      Element<T> element = elementIndex < elements.size() ? elements.get(elementIndex) : null;
-      if (element != null && element.isWildcard()) {
-        retryElementIndex = ++elementIndex;
-        retryItemIndex = itemIndex;
-      } else if (element != null && element.matcher().test(items.get(itemIndex), budget)) {
-        elementIndex++;
-        itemIndex++;
-      } else if (retryElementIndex >= 0) {
-        elementIndex = retryElementIndex;
-        itemIndex = ++retryItemIndex;
-      } else {
-        return false;
-      }
-    }
-    return elements.subList(elementIndex, elements.size()).stream().allMatch(Element::isWildcard);
+    return Wildcards.matchSequence(
+        elements.size(),
+        items.size(),
+        index -> elements.get(index).isWildcard(),
+        (index, itemIndex) -> {
+          budget.addSteps(4);
+          return elements.get(index).matcher().test(items.get(itemIndex), budget);
+        });
   }
 
   private static Element<String> createSegment(List<Element<Character>> tokens) {
@@ -106,7 +93,7 @@ final class PathPattern {
         CLASS_MEMBER
             .matcher(token.group("members"))
             .results()
-            .map(PathPattern::parseClassMember)
+            .map(AttributePattern::parseClassMember)
             .reduce(CharMatcher.none(), CharMatcher::or);
     return token.group("negation").isEmpty() ? members : members.negate();
   }
