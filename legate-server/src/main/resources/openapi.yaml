@@ -223,6 +223,26 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Node"}}
         default: {$ref: "#/components/responses/Error"}
+  /project-moves:
+    post:
+      operationId: moveProject
+      summary: Move a project to another shard with the same nodes. Repeat it until the status is 200.
+      tags: [Nodes]
+      x-access: site_admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [project_id, shard]
+              properties:
+                project_id: {type: integer}
+                shard: {type: integer}
+      responses:
+        "200": {description: The project is in that shard}
+        "202": {description: The project is moving}
+        default: {$ref: "#/components/responses/Error"}
   /backups:
     post:
       operationId: planBackup

@@ -1,17 +1,11 @@
 package dev.legate.cluster;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
@@ -22,20 +16,24 @@ import dev.legate.cluster.rpc.RpcServer;
 import dev.legate.cluster.shard.CatalogCopy;
 import dev.legate.cluster.shard.LeaderDuties;
 import dev.legate.cluster.shard.Listeners;
+import dev.legate.cluster.shard.LoadReporter;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.PeerRepairSource;
+import dev.legate.cluster.shard.ProjectMover;
+import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.RetentionEnforcer;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.shard.TransferService;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.cluster.topology.LoadCollector;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.ProjectDirectory;
+import dev.legate.cluster.topology.ProjectMoves;
 import dev.legate.cluster.topology.ShardPreassigner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.topology.TopologyController;
 import dev.legate.core.ProjectView;
-import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
@@ -44,11 +42,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +60,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final RpcServer rpcServer;
   private final ShardRegistry shards;
   private final CatalogCopy catalog;
-  private final ProjectDirectory projectDirectory;
+  private final ProjectRouter router;
+  private final ProjectMoves moves;
+  private final LoadReporter loadReporter;
   private final LeaderDuties leaderDuties;
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
@@ -88,7 +87,14 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     dataLossMarker = new DataLossMarker(settings.dataDirectory());
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
-    projectDirectory = new ProjectDirectory(this, localCatalog);
+    ProjectDirectory projectDirectory =
+        new ProjectDirectory(this, localCatalog, context.topology());
+    router = new ProjectRouter(context, shards, projectDirectory, catalog);
+    moves = new ProjectMoves(this, projectDirectory);
+    ProjectMover mover = new ProjectMover(context, shards, moves);
+    loadReporter = new LoadReporter(context, shards);
+    loadReporter.register(rpcServer);
+    LoadCollector loadCollector = new LoadCollector(loadReporter::tryFetchReport);
     leaderDuties = new LeaderDuties(context, shards);
     administration = new NodeAdministration(this, shards);
     administration.register(rpcServer);
@@ -98,7 +104,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         new TopologyController(
             this,
             context.topology(),
-            projectDirectory,
+            loadCollector,
             context.consensus(),
             id -> shards.get(id).client(),
             foundingTopology);
@@ -115,6 +121,16 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                 "shard-preassignment",
                 ShardPreassigner.INTERVAL,
                 new ShardPreassigner(this, projectDirectory)::assignNextIds),
+            new PeriodicTask(
+                "load-collection",
+                Duration.ofSeconds(1),
+                () -> {
+                  if (isLeader(METADATA_SHARD_ID)) {
+                    loadCollector.refreshLoads(context.topology().get());
+                  }
+                }),
+            new PeriodicTask("project-moves", Duration.ofMillis(100), mover::advanceMove),
+            new PeriodicTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
             new PeriodicTask("leader-duties", Duration.ofMillis(250), this::advanceLeadership),
             new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
@@ -189,7 +205,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   public BackupSource createBackupSource() {
-    return new SiteBackupSource(context, shards);
+    return new SiteBackupSource(context, shards, router);
+  }
+
+  public ProjectMoves getProjectMoves() {
+    return moves;
   }
 
   @Override
@@ -204,39 +224,33 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public CommandResult submit(Command command) {
-    return submitToShard(List.of(command)).getFirst();
+    return submitAll(List.of(command)).getFirst();
   }
 
   @Override
   public List<CommandResult> submitAll(List<Command> commands) {
-    List<Integer> shardIds;
-    try {
-      shardIds =
-          projectDirectory.getShardIds(commands.stream().map(Command::getProjectId).toList());
-    } catch (RefusedException e) {
-      return context.refuseAll(commands.size(), e);
-    }
-    ListMultimap<Integer, Command> commandsByShard = ArrayListMultimap.create();
-    Streams.forEachPair(shardIds.stream(), commands.stream(), commandsByShard::put);
-    Map<Integer, Iterator<CommandResult>> results =
-        Parallel.computeAll(
-            commandsByShard.keySet(), id -> submitToShard(commandsByShard.get(id)).iterator());
-    return shardIds.stream().map(id -> requireNonNull(results.get(id)).next()).toList();
+    return router.submitAll(commands);
+  }
+
+  @Override
+  public <T> T queryAllShards(Supplier<T> query) {
+    return router.queryAllShards(query);
   }
 
   @Override
   public void replicateFiles(long projectId, ObjectPayload payload) {
-    getShardOf(projectId).replicateFiles(projectId, payload);
+    router.getShardOf(projectId).replicateFiles(projectId, payload);
   }
 
   @Override
   public ProjectHandle read(long projectId) {
-    return new ProjectHandle(getShardOf(projectId).read(), projectId);
+    loadReporter.countRequest(projectId);
+    return router.readProject(projectId, Shard::read);
   }
 
   @Override
   public ProjectHandle readStale(long projectId) {
-    return new ProjectHandle(getShardOf(projectId).readStale(), projectId);
+    return router.readProject(projectId, Shard::readStale);
   }
 
   @Override
@@ -267,12 +281,12 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public boolean isLocal(long projectId) {
-    return projectId == ProjectView.CATALOG_ID || getShardOf(projectId).isServing();
+    return projectId == ProjectView.CATALOG_ID || router.getShardOf(projectId).isServing();
   }
 
   @Override
   public ShardLocation locate(long projectId) {
-    return getShardOf(projectId).locate();
+    return router.getShardOf(projectId).locate();
   }
 
   @Override
@@ -345,22 +359,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public RpcChannel getChannel(String nodeName, String purpose) {
     return context.getChannel(nodeName, purpose);
-  }
-
-  private Shard getShardOf(long projectId) {
-    return shards.get(projectDirectory.getShardId(projectId));
-  }
-
-  private List<CommandResult> submitToShard(List<Command> commands) {
-    Shard shard;
-    try {
-      shard = getShardOf(commands.getFirst().getProjectId());
-      // An entry that named a file which no replica has would stop the shard.
-      commands.forEach(command -> replicateFiles(command.getProjectId(), command.getObjects()));
-    } catch (RefusedException e) {
-      return context.refuseAll(commands.size(), e);
-    }
-    return shard.submit(commands);
   }
 
   private boolean hasStartedUp(ShardPlacement placement) {

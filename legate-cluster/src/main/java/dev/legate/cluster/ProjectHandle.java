@@ -10,7 +10,7 @@ public final class ProjectHandle implements AutoCloseable {
 
   public ProjectHandle(ShardHandle shard, long projectId) {
     this.shard = shard;
-    this.view = shard.project(projectId);
+    this.view = shard.getActiveProject(projectId);
   }
 
   public ProjectView view() {

@@ -3,6 +3,8 @@ package dev.legate.cluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
@@ -33,7 +35,21 @@ public final class ShardHandle implements AutoCloseable {
     return new ShardView(reader());
   }
 
+  /** Returns an empty view for a project that is in another shard, or between two. */
   public ProjectView project(long projectId) {
+    return new ProjectView(
+        ProjectPlacements.isActive(reader(), projectId) ? reader() : new MemoryStore(),
+        site,
+        projectId);
+  }
+
+  /** Like {@link #project}, but refuses if the project has moved since the caller located it. */
+  public ProjectView requireProject(long projectId) {
+    ProjectPlacements.requireActive(reader(), projectId);
+    return getActiveProject(projectId);
+  }
+
+  ProjectView getActiveProject(long projectId) {
     return new ProjectView(reader(), site, projectId);
   }
 

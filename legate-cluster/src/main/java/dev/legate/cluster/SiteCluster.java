@@ -11,6 +11,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.stream.RecordParts;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One site, seen as a durable, linearizable state machine for each project.
@@ -85,6 +86,9 @@ public interface SiteCluster {
 
   /** Returns all shards of the site, including the metadata shard. */
   List<ShardLocation> listShards();
+
+  /** Runs {@code query}, which reads several shards, so that it sees each project exactly once. */
+  <T> T queryAllShards(Supplier<T> query);
 
   List<NodeAddress> listNodes();
 

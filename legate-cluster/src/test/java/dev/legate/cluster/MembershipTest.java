@@ -83,7 +83,13 @@ class MembershipTest {
           site.getNode("a").administration().describeNodes().stream()
               .allMatch(node ->
                   node.movingShards().isEmpty()
-                      && node.shards().contains(1) != node.shards().contains(2)));
+                      && node.shards().stream().filter(id -> id != 0).count() == 2));
+      assertThat(
+              LongStream.rangeClosed(1, 40)
+                  .mapToObj(id -> site.getNode("f").locate(id).shardId())
+                  .collect(Collectors.groupingBy(id -> id, Collectors.counting())))
+          .hasSize(4)
+          .allSatisfy((_, count) -> assertThat(count).isBetween(8L, 12L));
       assertProjectsReadable(site, "f");
     }
   }

@@ -8,6 +8,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.number.UniqueIds;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
@@ -76,6 +77,11 @@ public final class ShardStateMachine {
   }
 
   private Outcome evaluate(WriteBuffer buffer, Command command) {
+    if (command.hasPlacementStep()) {
+      ProjectPlacements.applyStep(buffer, command);
+      return accept(List.of(), /* storesObjects= */ true);
+    }
+    ProjectPlacements.requireActive(buffer, command.getProjectId());
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     LogWriter log = new LogWriter(tables, site);
     RequestTable requests = new RequestTable(tables, site);

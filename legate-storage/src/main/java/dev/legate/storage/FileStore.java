@@ -100,6 +100,25 @@ public final class FileStore {
     }
   }
 
+  /** Links a missing file from another of this node's shards, in which the project was before. */
+  public void linkFromOtherShard(StoredFile file) throws IOException {
+    Path target = getPath(file);
+    if (Files.exists(target)) {
+      return;
+    }
+    Path shardDirectory = source.directory().resolve("..").normalize();
+    for (Path otherShard : Disk.listDirectory(shardDirectory.resolve("..").normalize())) {
+      Path existing = otherShard.resolve(shardDirectory.relativize(target));
+      if (touch(existing)) {
+        Path link = Files.createLink(source.disk().newTemporaryPath(), existing);
+        source.disk().publish(link, target);
+        // A rename between two links to one file does nothing.
+        Files.deleteIfExists(link);
+        return;
+      }
+    }
+  }
+
   /** Returns the offset from which an interrupted {@link #receive} can resume. */
   public long getReceivedSize(StoredFile file) throws IOException {
     try {

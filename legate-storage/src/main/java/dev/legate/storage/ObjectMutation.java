@@ -3,8 +3,10 @@ package dev.legate.storage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.InlineObject;
+import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.ObjectTables;
@@ -46,8 +48,13 @@ final class ObjectMutation {
   }
 
   void apply(Command command) {
-    if (command.hasPurgeProject()) {
+    if (command.hasPurgeProject()
+        || command.getPlacementStep().getKind() == PlacementStep.Kind.DROP) {
       purge();
+      return;
+    }
+    if (command.hasPlacementStep()) {
+      importRows(command.getPlacementStep());
       return;
     }
     if (command.hasPruneObjects()) {
@@ -97,11 +104,22 @@ final class ObjectMutation {
     return result;
   }
 
-  /** The files become orphans. The manifest keeps a version that aborts a running repack. */
+  /** The files become orphans. */
   private void purge() {
     removeHotObjects(tables.listHotIds(), manifest.getHotBytes());
     tables.listTombstones().forEach(this::removeTombstone);
-    manifest.clearPacks().setTombstoneVersion(manifest.getTombstoneVersion() + 1);
+    replaceManifest(ObjectManifest.getDefaultInstance());
+  }
+
+  private void importRows(PlacementStep step) {
+    ProjectPlacements.writeRows(buffer, step.getObjectRowsList());
+    replaceManifest(tables.getManifest());
+  }
+
+  /** The new manifest gets a version that aborts a running repack. */
+  private void replaceManifest(ObjectManifest replacement) {
+    long version = manifest.getTombstoneVersion() + 1;
+    manifest.clear().mergeFrom(replacement).setTombstoneVersion(version);
   }
 
   private void addReceivedPack(PackInfo pack) {

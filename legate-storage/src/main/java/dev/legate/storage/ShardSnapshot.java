@@ -95,7 +95,7 @@ public final class ShardSnapshot implements AutoCloseable {
   }
 
   /** Returns the projects that have state or objects, at the cost of two seeks for each. */
-  SortedSet<Long> listProjectIds() {
+  public SortedSet<Long> listProjectIds() {
     SortedSet<Long> projectIds = new TreeSet<>();
     byte[] endKey = Longs.toByteArray(ShardView.SHARD_TABLES_ID);
     for (Keyspace keyspace : List.of(keyspaces.state(), keyspaces.objects())) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -49,6 +50,7 @@ public final class ShardStore {
   /** Held shared by snapshot transfers, and exclusively while a file is deleted. */
   private final ReadWriteLock fileDeletionLock = new ReentrantReadWriteLock();
 
+  private final List<ProjectExport> exports = new CopyOnWriteArrayList<>();
   private final LogPosition initialPosition;
   private volatile ShardKeyspaces keyspaces;
   private volatile LogPosition appliedPosition;
@@ -106,9 +108,16 @@ public final class ShardStore {
         batch.write();
       }
       appliedPosition = position;
+      exports.forEach(export -> export.recordWrite(buffer, objectBuffer, commands));
     } finally {
       writeLock.unlock();
     }
+  }
+
+  public ProjectExport openExport(long projectId) {
+    ProjectExport export = new ProjectExport(this, projectId);
+    exports.add(export);
+    return export;
   }
 
   public LogPosition getAppliedPosition() {
@@ -208,10 +217,21 @@ public final class ShardStore {
         buffer.writeTo(batch.newWriter(keyspaces.objects()));
         batch.write();
       }
+      exports.forEach(
+          export -> export.recordWrite(new WriteBuffer(stateReader), buffer, List.of()));
       return true;
     } finally {
       writeLock.unlock();
     }
+  }
+
+  void removeExport(ProjectExport export) {
+    exports.remove(export);
+  }
+
+  Closeable lockWrites() {
+    writeLock.lock();
+    return writeLock::unlock;
   }
 
   Closeable suspendFileDeletion() {

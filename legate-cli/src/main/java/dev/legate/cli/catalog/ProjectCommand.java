@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
+import dev.legate.cli.client.RestClient;
 import dev.legate.cli.transfer.ExportCommand;
 import dev.legate.cli.transfer.ImportCommand;
+import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {ImportCommand.class, ExportCommand.class})
 public final class ProjectCommand {
   private static final String NAME_LABEL = "OWNER/NAME";
+  private static final Duration MOVE_POLL_INTERVAL = Duration.ofMillis(250);
 
   @Command(name = "list", description = "List the projects that you can read.")
   void listProjects(@Mixin ClientOptions options) {
@@ -117,6 +120,28 @@ public final class ProjectCommand {
     options.printResult(
         options.createClient().delete(ProjectName.parse(fullName).toApiPath()),
         "Deleted " + fullName);
+  }
+
+  @Command(
+      name = "move",
+      description = "Move a project to another shard with the same nodes, while it keeps serving.")
+  void moveProject(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = NAME_LABEL) String fullName,
+      @Option(names = "--shard", required = true, paramLabel = "ID") int shardId)
+      throws InterruptedException {
+    RestClient client = options.createClient();
+    long projectId = client.get(ProjectName.parse(fullName).toApiPath()).path("id").asLong();
+    while (true) {
+      JsonNode move =
+          client.post(
+              "/api/legate/v1/project-moves", Map.of("project_id", projectId, "shard", shardId));
+      if (move.path("finished").asBoolean()) {
+        options.printResult(move, "%s is in shard %d".formatted(fullName, shardId));
+        return;
+      }
+      Thread.sleep(MOVE_POLL_INTERVAL);
+    }
   }
 
   private static JsonNode updateProject(

@@ -90,6 +90,7 @@ public final class BackupRestorer {
         Stream.concat(settings.seeds().stream(), Stream.of(settings.self())).distinct().toList();
     Topology.Builder topology =
         PlacementPlanner.planSite(settings.site(), nodes, previous.getShardsCount() - 1).toBuilder()
+            .setPlacementEpoch(previous.getPlacementEpoch())
             .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
     topology
         .getShardsBuilderList()

@@ -20,7 +20,7 @@ import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -35,7 +35,6 @@ public final class NodeAdministration {
       RpcMethod.unary(
           "legate.Cluster/GetReport", Empty.getDefaultInstance(), NodeReport.getDefaultInstance());
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_UPDATE_ATTEMPTS = 20;
 
   private final SiteCluster cluster;
   private final ShardRegistry shards;
@@ -121,14 +120,7 @@ public final class NodeAdministration {
   }
 
   private void updateTopology(UnaryOperator<Topology> change) {
-    CommandResult result;
-    int attemptCount = 0;
-    do {
-      Topology current = SiteTopology.read(cluster.syncCatalog());
-      result = cluster.submit(SiteTopology.createUpdate(current, change.apply(current)));
-    } while (result.getRefusal().getCode() == Refusal.Code.CONFLICT
-        && ++attemptCount < MAX_UPDATE_ATTEMPTS);
-    RefusedException.requireAccepted(result);
+    SiteTopology.update(cluster, Command.getDefaultInstance(), change);
   }
 
   private void requireRunning(NodeAddress address) {

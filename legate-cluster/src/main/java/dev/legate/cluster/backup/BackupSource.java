@@ -7,8 +7,8 @@ import java.util.List;
 
 /** A running site, as a backup reads it. The site keeps no state between the calls. */
 public interface BackupSource {
-  /** What a backup must copy. */
-  record Plan(String site, int formatVersion, List<ShardNodes> shards) {}
+  /** What a backup must copy. No project changes its shard while the plan stays equal. */
+  record Plan(String site, int formatVersion, long placementEpoch, List<ShardNodes> shards) {}
 
   /** A shard, and the nodes that have a copy of it. */
   record ShardNodes(int id, List<String> nodes) {}

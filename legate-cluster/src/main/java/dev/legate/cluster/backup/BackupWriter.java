@@ -70,11 +70,14 @@ public final class BackupWriter {
           "The directory has backups of site %s; use another one for site %s"
               .formatted(previous.getSite(), plan.site()));
     }
-    List<ShardNodes> shards = new ArrayList<>(plan.shards());
-    ShardNodes catalog = shards.remove(SiteCluster.METADATA_SHARD_ID);
-    Parallel.forEach(shards, new Semaphore(shards.size()), shard -> copyShard(shard, previous));
-    // The catalog goes last, so that it has every user and project that the other shards name.
-    copyShard(catalog, previous);
+    copyShards(plan, previous);
+    for (Plan next = source.planBackup();
+        next.placementEpoch() != plan.placementEpoch();
+        next = source.planBackup()) {
+      retryListener.accept("Projects moved between shards during the backup");
+      plan = next;
+      copyShards(plan, previous);
+    }
     Path file =
         directory.addManifest(
             BackupManifest.newBuilder()
@@ -85,6 +88,15 @@ public final class BackupWriter {
                 .putAllShards(copiedShards)
                 .build());
     return new Result(file, plan.site(), totalBytes.get(), addedBytes.get());
+  }
+
+  private void copyShards(Plan plan, BackupManifest previous) throws IOException {
+    totalBytes.set(0);
+    List<ShardNodes> shards = new ArrayList<>(plan.shards());
+    ShardNodes catalog = shards.remove(SiteCluster.METADATA_SHARD_ID);
+    Parallel.forEach(shards, new Semaphore(shards.size()), shard -> copyShard(shard, previous));
+    // The catalog goes last, so that it has every user and project that the other shards name.
+    copyShard(catalog, previous);
   }
 
   /** An attempt keeps what it has downloaded, so the one after a concurrent repack is short. */

@@ -1,7 +1,9 @@
 package dev.legate.cluster.backup;
 
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.core.FormatVersion;
@@ -15,8 +17,10 @@ import java.io.InputStream;
 public final class SiteBackupSource implements BackupSource {
   private final NodeContext context;
   private final ShardRegistry shards;
+  private final ProjectRouter router;
 
-  public SiteBackupSource(NodeContext context, ShardRegistry shards) {
+  public SiteBackupSource(NodeContext context, ShardRegistry shards, ProjectRouter router) {
+    this.router = router;
     this.context = context;
     this.shards = shards;
   }
@@ -25,10 +29,12 @@ public final class SiteBackupSource implements BackupSource {
   public Plan planBackup() {
     shards.get(SiteCluster.METADATA_SHARD_ID).sync();
     context.topology().reload();
+    Topology topology = router.queryAllShards(context.topology()::get);
     return new Plan(
         context.settings().site(),
         FormatVersion.CURRENT,
-        context.topology().get().getShardsList().stream()
+        topology.getPlacementEpoch(),
+        topology.getShardsList().stream()
             .filter(shard -> !shard.getCreating())
             .map(shard -> new ShardNodes(shard.getId(), shard.getMembersList()))
             .toList());

@@ -17,6 +17,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.StoredFile;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,7 +64,19 @@ public final class Shard {
   }
 
   public void replicateFiles(long projectId, ObjectPayload payload) {
-    payload.getFilesList().forEach(file -> fileReplicator.replicate(projectId, file));
+    payload.getFilesList().forEach(file -> replicateFile(projectId, file));
+  }
+
+  void replicateFile(long projectId, StoredFile file) {
+    Replica local = replica;
+    if (local != null) {
+      try {
+        local.store().objects(projectId).files().linkFromOtherShard(file);
+      } catch (IOException e) {
+        throw new RefusedException(Refusal.Code.UNAVAILABLE, "cannot store the upload: " + e);
+      }
+    }
+    fileReplicator.replicate(projectId, file);
   }
 
   /** Returns a snapshot with every write that was acknowledged before the call. */

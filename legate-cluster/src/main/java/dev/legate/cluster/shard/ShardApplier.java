@@ -16,6 +16,7 @@ import dev.legate.core.Outcome;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ShardStore;
@@ -123,7 +124,8 @@ public final class ShardApplier implements LogApplier {
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {
       if (!evaluation.outcome().records().isEmpty()
-          || evaluation.command().getInstallSnapshot().getLast()) {
+          || evaluation.command().getInstallSnapshot().getLast()
+          || evaluation.command().getPlacementStep().getKind() == PlacementStep.Kind.ACTIVATE) {
         listener.onRecordsApplied(
             shardId, evaluation.command().getProjectId(), evaluation.outcome().records());
       }

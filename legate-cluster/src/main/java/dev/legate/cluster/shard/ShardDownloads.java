@@ -128,6 +128,7 @@ final class ShardDownloads implements AutoCloseable {
       throws IOException {
     StoredFile file = request.getFile();
     FileStore files = store.objects(request.getProjectId()).files();
+    files.linkFromOtherShard(file);
     IOException failure = null;
     boolean goneAtLeader = false;
     for (String source : listSources(preferredSource)) {

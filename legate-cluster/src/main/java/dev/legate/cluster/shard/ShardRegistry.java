@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class ShardRegistry implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ShardRegistry.class);
 
-  /** Lets fetches that are reading a replica finish after it has moved away. */
-  private static final Duration DELETION_DELAY = Duration.ofMinutes(10);
+  /** Lets fetches that are reading a replica or a project finish after it has moved away. */
+  static final Duration DELETION_DELAY = Duration.ofMinutes(10);
 
   private final NodeContext context;
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.ProjectMove;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
@@ -73,18 +74,48 @@ public final class PlacementPlanner {
   }
 
   /** Returns {@code topology} with the next steps towards a balanced site, if there are any. */
-  static Topology planNextSteps(Topology topology, Predicate<String> isReachable) {
+  static Topology planNextSteps(
+      Topology topology, Optional<ProjectLoads> loads, Predicate<String> isReachable) {
     PlacementPlanner planner = new PlacementPlanner(topology, isReachable);
     planner.plan.getShardsBuilderList().forEach(planner::restoreReplicaCount);
     // Optional work waits while any node is down, which would otherwise skew it.
-    if (planner.destinations.equals(planner.stayingNodes)) {
-      int shardCount =
-          planner.stayingNodes.size() * topology.getShardsPerThreeNodes() / REPLICA_COUNT;
-      planner.addShards(Math.min(shardCount, UniqueIds.MAX_SHARD_COUNT - 1));
-      planner.rebalanceShards();
+    if (planner.destinations.equals(planner.stayingNodes) && !topology.hasMove()) {
+      loads.ifPresent(planner::balanceSite);
     }
     planner.dropEmptiedNodes();
     return planner.plan.build();
+  }
+
+  /** Splits come first, so that no project is copied to new nodes twice. */
+  private void balanceSite(ProjectLoads loads) {
+    // A new shard has no load yet.
+    if (plan.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {
+      return;
+    }
+    int usualCount =
+        Math.clamp(
+            (long) stayingNodes.size() * plan.getShardsPerThreeNodes() / REPLICA_COUNT,
+            1,
+            UniqueIds.MAX_SHARD_COUNT - 1);
+    Optional<ProjectMove.Builder> split =
+        stayingNodes.size() > REPLICA_COUNT && plan.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
+            ? ShardSplitter.planSplit(loads, plan.getShardsCount() - 1, usualCount)
+            : Optional.empty();
+    if (split.isEmpty()) {
+      addShards(usualCount);
+      rebalanceShards();
+      return;
+    }
+    ShardPlacement source = plan.getShards(split.get().getSource());
+    if (source.getTargetMembersCount() == 0) {
+      int target = plan.getShardsCount();
+      plan.setMove(split.get().setTarget(target))
+          .addShards(
+              ShardPlacement.newBuilder()
+                  .setId(target)
+                  .setCreating(true)
+                  .addAllMembers(source.getMembersList()));
+    }
   }
 
   private void addShards(int projectShardCount) {

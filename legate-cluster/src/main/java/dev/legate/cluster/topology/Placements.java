@@ -47,6 +47,17 @@ public final class Placements {
         .toList();
   }
 
+  /** Returns the other shards to which a project of {@code shardId} can move now. */
+  static List<Integer> listShardsWithSameNodes(Topology topology, int shardId) {
+    ShardPlacement source = topology.getShards(shardId);
+    return topology.getShardsList().stream()
+        .filter(shard -> shard.getId() != SiteCluster.METADATA_SHARD_ID && shard.getId() != shardId)
+        .filter(shard -> shard.getTargetMembersCount() + source.getTargetMembersCount() == 0)
+        .filter(shard -> listHolders(shard).equals(listHolders(source)))
+        .map(ShardPlacement::getId)
+        .toList();
+  }
+
   /** Returns the member that leads the shard when work is spread evenly. */
   public static Optional<String> findPreferredLeader(Topology topology, int shardId) {
     return PREFERRED_LEADERS.get(topology).stream().skip(shardId).findFirst();

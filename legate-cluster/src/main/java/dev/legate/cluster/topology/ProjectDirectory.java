@@ -2,25 +2,23 @@ package dev.legate.cluster.topology;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.HashMultiset;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.cluster.proto.ProjectMove;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,58 +26,66 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Maps projects to shards. An assignment never changes, so even a stale copy of it is right. */
+/** Maps projects to shards. A shard refuses requests that an outdated assignment sends to it. */
 public final class ProjectDirectory {
+  /** A project's shard, and the placement epoch of the move that brought it there, or 0. */
+  public record Assignment(int shardId, long epoch) {}
+
+  private record CachedAssignment(Assignment assignment, long placementEpoch) {}
+
   private static final String KEY_PREFIX = "cluster/project/";
   private static final int MAX_CACHED_PROJECTS = 100_000;
 
   private final SiteCluster cluster;
   private final ProjectView localCatalog;
-  private final Cache<Long, Integer> shardIds =
+  private final SiteTopology topology;
+  private final Cache<Long, CachedAssignment> cache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_PROJECTS).executor(Runnable::run).build();
   private final AtomicInteger nextChoice = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
-  public ProjectDirectory(SiteCluster cluster, ProjectView localCatalog) {
+  public ProjectDirectory(SiteCluster cluster, ProjectView localCatalog, SiteTopology topology) {
+    this.topology = topology;
     this.cluster = cluster;
     this.localCatalog = localCatalog;
   }
 
   /** Returns the project's shard, assigning one if it has none. */
-  public int getShardId(long projectId) {
-    if (projectId == ProjectView.CATALOG_ID) {
-      return SiteCluster.METADATA_SHARD_ID;
+  public Assignment getAssignment(long projectId) {
+    long placementEpoch = topology.get().getPlacementEpoch();
+    CachedAssignment cached = cache.getIfPresent(projectId);
+    if (cached == null || cached.placementEpoch() != placementEpoch) {
+      cached = new CachedAssignment(readAssignment(projectId), placementEpoch);
+      cache.put(projectId, cached);
     }
-    Integer shardId = shardIds.getIfPresent(projectId);
-    if (shardId == null) {
-      String key = KEY_PREFIX + projectId;
-      shardId = findShardId(localCatalog, key).orElseGet(() -> assignShard(key));
-      shardIds.put(projectId, shardId);
-    }
-    return shardId;
+    return cached.assignment();
   }
 
-  /** Like {@link #getShardId}, but assigns concurrently, so that assignments share log entries. */
+  /** Assigns missing shards concurrently, so that the assignments share log entries. */
   public List<Integer> getShardIds(List<Long> projectIds) {
     Set<Long> uncached =
         projectIds.stream()
-            .filter(id -> shardIds.getIfPresent(id) == null)
+            .filter(id -> cache.getIfPresent(id) == null)
             .collect(Collectors.toSet());
-    Map<Long, Integer> loaded = Parallel.computeAll(uncached, this::getShardId);
-    return projectIds.stream()
-        .map(id -> Objects.requireNonNullElseGet(loaded.get(id), () -> getShardId(id)))
-        .toList();
+    var _ = Parallel.computeAll(uncached, this::getAssignment);
+    return projectIds.stream().map(id -> getAssignment(id).shardId()).toList();
   }
 
-  /** Returns the number of projects by shard ID, at the cost of a scan. */
-  Multiset<Integer> countProjects() {
-    Multiset<Integer> counts = HashMultiset.create();
-    localCatalog
-        .local()
-        .scan(
-            KEY_PREFIX,
-            ScanOrder.ASCENDING,
-            (_, value) -> counts.add(Integer.valueOf(value.toStringUtf8())));
-    return counts;
+  /** Bypasses the cache. */
+  int readShardId(long projectId) {
+    return readAssignment(projectId).shardId();
+  }
+
+  static Command createReassignment(ProjectMove move) {
+    ByteString assignment = ByteString.copyFromUtf8(move.getTarget() + "@" + move.getEpoch());
+    Command.Builder command = Command.newBuilder();
+    move.getBatchList()
+        .forEach(id ->
+            command
+                .getLocalWriteBuilder()
+                .addMutationsBuilder()
+                .setKey(KEY_PREFIX + id)
+                .setValue(assignment));
+    return command.build();
   }
 
   /** Assigns those of {@code projectIds} that have no shard. A conflict leaves some without. */
@@ -89,7 +95,7 @@ public final class ProjectDirectory {
     List<String> keys =
         projectIds
             .mapToObj(id -> KEY_PREFIX + id)
-            .filter(key -> findShardId(localCatalog, key).isEmpty())
+            .filter(key -> findAssignment(localCatalog, key).isEmpty())
             .toList();
     if (keys.isEmpty() || candidates.isEmpty()) {
       return;
@@ -108,7 +114,14 @@ public final class ProjectDirectory {
     var _ = cluster.submitAll(commands);
   }
 
-  private int assignShard(String key) {
+  private Assignment readAssignment(long projectId) {
+    String key = KEY_PREFIX + projectId;
+    return projectId == ProjectView.CATALOG_ID
+        ? new Assignment(SiteCluster.METADATA_SHARD_ID, 0)
+        : findAssignment(localCatalog, key).orElseGet(() -> assignShard(key));
+  }
+
+  private Assignment assignShard(String key) {
     List<Integer> candidates = Placements.listProjectShards(SiteTopology.read(cluster.catalog()));
     if (candidates.isEmpty()) {
       throw new RefusedException(Refusal.Code.UNAVAILABLE, "the site is still creating its shards");
@@ -123,7 +136,7 @@ public final class ProjectDirectory {
           Refusal.Code.UNAVAILABLE, "cannot assign the project to a shard; try again");
     }
     // A conflict means that another node assigned a shard first.
-    return findShardId(cluster.syncCatalog(), key)
+    return findAssignment(cluster.syncCatalog(), key)
         .orElseThrow(() -> new RefusedException(result.getRefusal()));
   }
 
@@ -132,7 +145,14 @@ public final class ProjectDirectory {
         key, ByteString.EMPTY, ByteString.copyFromUtf8(Integer.toString(shardId)));
   }
 
-  private static Optional<Integer> findShardId(ProjectView catalog, String key) {
-    return catalog.local().find(key).map(value -> Integer.valueOf(value.toStringUtf8()));
+  /** The stored form is {@code SHARD} or {@code SHARD@EPOCH}. */
+  private static Optional<Assignment> findAssignment(ProjectView catalog, String key) {
+    return catalog
+        .local()
+        .find(key)
+        .map(value -> Splitter.on('@').splitToList(value.toStringUtf8()))
+        .map(parts ->
+            new Assignment(
+                Integer.parseInt(parts.getFirst()), Long.parseLong(Iterables.get(parts, 1, "0"))));
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.cluster.topology;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
@@ -10,9 +11,12 @@ import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.PeerDirectory;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.Refusal;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** This node's copy of the topology, completed by the addresses in its own settings. */
 public final class SiteTopology implements PeerDirectory {
   private static final String KEY = "cluster/topology";
+  private static final int MAX_UPDATE_ATTEMPTS = 20;
 
   private final Map<String, NodeAddress> configuredNodes = new LinkedHashMap<>();
   private final ProjectView localCatalog;
@@ -48,6 +54,26 @@ public final class SiteTopology implements PeerDirectory {
   /** Returns a command that is refused with {@code CONFLICT} unless {@code expected} is current. */
   public static Command createUpdate(Topology expected, Topology updated) {
     return createCompareAndSet(KEY, expected.toByteString(), updated.toByteString());
+  }
+
+  /** Applies {@code change} to the current topology, atomically with {@code otherWrites}. */
+  @CanIgnoreReturnValue
+  public static Topology update(
+      SiteCluster cluster, Command otherWrites, UnaryOperator<Topology> change) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Topology current = read(cluster.syncCatalog());
+      Topology updated = change.apply(current);
+      if (updated.equals(current)) {
+        return current;
+      }
+      CommandResult result =
+          cluster.submit(createUpdate(current, updated).toBuilder().mergeFrom(otherWrites).build());
+      if (result.getRefusal().getCode() != Refusal.Code.CONFLICT
+          || attemptCount == MAX_UPDATE_ATTEMPTS) {
+        RefusedException.requireAccepted(result);
+        return updated;
+      }
+    }
   }
 
   static Command createCompareAndSet(String key, ByteString expected, ByteString updated) {

@@ -22,27 +22,24 @@ import org.slf4j.LoggerFactory;
 public final class TopologyController {
   private static final Logger logger = LoggerFactory.getLogger(TopologyController.class);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration COUNT_INTERVAL = Duration.ofMinutes(1);
 
   private final SiteCluster cluster;
   private final SiteTopology topology;
-  private final ProjectDirectory directory;
+  private final LoadCollector loadCollector;
   private final ConsensusNode consensus;
   private final IntFunction<GroupClient> clients;
   private final Optional<Topology> foundingTopology;
-  private Deadline nextCount = Deadline.after(Duration.ZERO);
-  private int countedShardCount;
 
   public TopologyController(
       SiteCluster cluster,
       SiteTopology topology,
-      ProjectDirectory directory,
+      LoadCollector loadCollector,
       ConsensusNode consensus,
       IntFunction<GroupClient> clients,
       Optional<Topology> foundingTopology) {
     this.cluster = cluster;
     this.topology = topology;
-    this.directory = directory;
+    this.loadCollector = loadCollector;
     this.consensus = consensus;
     this.clients = clients;
     this.foundingTopology = foundingTopology;
@@ -54,14 +51,15 @@ public final class TopologyController {
       return;
     }
     Topology current = topology.get();
+    Optional<ProjectLoads> loads = loadCollector.findLoads(current);
     Topology updated =
         current.getShardsCount() == 0
             ? foundingTopology.orElse(current)
             : updateWeights(recordProgress(current));
     // Nodes are probed only when there is something to plan.
     if (updated.equals(current)
-        && !PlacementPlanner.planNextSteps(current, _ -> true).equals(current)) {
-      updated = PlacementPlanner.planNextSteps(current, this::isReachable);
+        && !PlacementPlanner.planNextSteps(current, loads, _ -> true).equals(current)) {
+      updated = PlacementPlanner.planNextSteps(current, loads, this::isReachable);
     }
     if (!updated.equals(current)
         && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {
@@ -72,16 +70,10 @@ public final class TopologyController {
   }
 
   private Topology updateWeights(Topology current) {
-    if (!nextCount.isExpired() && current.getShardsCount() == countedShardCount) {
-      return current;
-    }
-    Topology updated = ShardWeights.updateWeights(current, directory.countProjects());
-    // A change may still lose its compare-and-set.
-    if (updated.equals(current)) {
-      nextCount = Deadline.after(COUNT_INTERVAL);
-      countedShardCount = current.getShardsCount();
-    }
-    return updated;
+    return loadCollector
+        .findLoads(current)
+        .map(loads -> ShardWeights.updateWeights(current, loads))
+        .orElse(current);
   }
 
   private Topology recordProgress(Topology current) {

@@ -2,24 +2,30 @@ package dev.legate.cluster.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
-  private final Multiset<Integer> projectCounts = HashMultiset.create();
+  private final Table<Integer, Long, Long> sizes = HashBasedTable.create();
+  private final Map<Long, Double> requestCounts = new HashMap<>();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void addedNodesTakeOverExistingProjects(boolean settlesAfterEachNode) {
     Topology topology = planSite(3);
-    IntStream.rangeClosed(1, 6).forEach(shardId -> projectCounts.add(shardId, 1000));
+    addProjects(6, 1200);
     for (int index = 3; index < 12; index++) {
       topology =
           topology.toBuilder().addNodes(SiteTopology.toTopologyNode(createAddress(index))).build();
@@ -28,32 +34,53 @@ class PlacementPlannerTest {
 
     topology = runToCompletion(topology);
 
-    assertThat(countReplicas(topology, 6)).hasSize(12).containsOnly(1, 2);
-    assertThat(countLeaders(topology, 6)).containsOnly(1);
+    assertThat(sizes.rowKeySet()).hasSize(24);
+    assertThat(countReplicas(topology, 24)).hasSize(12).allMatch(count -> count >= 5 && count <= 7);
+    assertThat(countLeaders(topology, 24)).hasSize(12).allMatch(count -> count <= 3);
+  }
 
-    IntStream.rangeClosed(1, 24).forEach(shardId -> projectCounts.add(shardId, 10_000));
-    topology = runToCompletion(topology);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyOrLargeProjectLosesItsNeighbors(boolean busy) {
+    addProjects(12, 240);
+    if (busy) {
+      requestCounts.put(12L, 1e6);
+    } else {
+      sizes.put(1, 12L, 1L << 30);
+    }
 
-    assertThat(countReplicas(topology, 24)).containsOnly(6);
-    assertThat(countLeaders(topology, 24)).containsOnly(2);
+    Topology topology = runToCompletion(planSite(6));
+
+    assertThat(sizes.row(1)).containsOnlyKeys(12L);
+    assertThat(topology.getShardsCount()).isEqualTo(14);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 7, 12, 29})
   void newSiteIsBalancedAndItsFirstProjectsMoveNothing(int nodeCount) {
     Topology topology = runToCompletion(planSite(nodeCount));
-    projectCounts.addAll(List.of(1, 1, 2));
+    addProjects(2, 3);
 
     assertThat(runToCompletion(topology)).isEqualTo(topology);
     assertThat(countReplicas(topology, 2 * nodeCount)).containsOnly(6);
     assertThat(countLeaders(topology, 2 * nodeCount)).containsOnly(2);
   }
 
+  private void addProjects(int shardCount, int projectCount) {
+    IntStream.rangeClosed(1, projectCount)
+        .forEach(id -> sizes.put(id % shardCount + 1, (long) id, 0L));
+  }
+
   private Topology runToCompletion(Topology topology) {
+    ProjectLoads loads = new ProjectLoads(sizes, requestCounts);
     Topology.Builder next =
         PlacementPlanner.planNextSteps(
-            ShardWeights.updateWeights(topology, projectCounts), _ -> true)
+            ShardWeights.updateWeights(topology, loads), Optional.of(loads), _ -> true)
             .toBuilder();
+    for (long id : next.getMove().getProjectIdsList()) {
+      sizes.put(next.getMove().getTarget(), id, sizes.remove(next.getMove().getSource(), id));
+    }
+    next.clearMove();
     for (ShardPlacement.Builder shard : next.getShardsBuilderList()) {
       List<String> members = List.copyOf(Placements.listDesiredMembers(shard));
       shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(members);

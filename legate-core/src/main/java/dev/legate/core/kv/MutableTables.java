@@ -37,6 +37,14 @@ public final class MutableTables extends Tables {
     }
   }
 
+  public <V> void putOrDelete(Table<V> table, Key key, V value, boolean present) {
+    if (present) {
+      put(table, key, value);
+    } else {
+      delete(table, key);
+    }
+  }
+
   public void delete(Table<?> table, Key key) {
     buffer.delete(table.encodeKey(projectId(), key));
     decodedSingletons.remove(table);

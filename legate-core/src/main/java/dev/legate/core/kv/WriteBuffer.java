@@ -40,6 +40,11 @@ public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
     return mutations.isEmpty();
   }
 
+  /** Returns the written and deleted keys in [{@code startKey}, {@code endKey}). */
+  public Iterable<byte[]> listMutatedKeys(byte[] startKey, byte[] endKey) {
+    return mutations.subMap(startKey, endKey).keySet();
+  }
+
   /** Replays the mutations in key order. */
   public void writeTo(KeyValueWriter writer) {
     mutations.forEach((key, value) ->

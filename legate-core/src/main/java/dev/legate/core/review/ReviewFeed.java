@@ -48,9 +48,14 @@ public final class ReviewFeed {
     append(project, 0);
   }
 
-  /** Tells an index to drop the project. */
-  static void announceRemoval(MutableTables project) {
-    if (project.findFirst(POSITIONS, Key.EMPTY, ScanOrder.ASCENDING).isPresent()) {
+  /** Returns whether a project's row with {@code key} is meaningful only in its present shard. */
+  public static boolean isPositionKey(byte[] key) {
+    return POSITIONS.findLeadingNumber(key).isPresent();
+  }
+
+  /** Tells an index that a project has entered or left the shard. */
+  static void announceIfReviewed(MutableTables project) {
+    if (project.findFirst(ReviewTables.REVIEWS, Key.EMPTY, ScanOrder.ASCENDING).isPresent()) {
       appendProject(project);
     }
   }

@@ -7,6 +7,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.CommitStatus;
@@ -82,12 +83,20 @@ public final class ReviewStateMachine {
     new ReviewRescue(context, record.getOrigin()).rescueChange(change);
   }
 
-  /** Removes a project that is being purged from the shard-wide indexes. */
-  public static void purgeProject(MutableTables project) {
-    ReviewFeed.announceRemoval(project);
+  /** Enters a project's reviews in the shard's indexes, or removes them from those. */
+  public static void setIndexed(MutableTables project, boolean indexed) {
+    ReviewFeed.announceIfReviewed(project);
+    boolean hasAutoMerge =
+        project
+            .findFirst(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY, ScanOrder.ASCENDING)
+            .isPresent();
     project
         .withProject(ShardView.SHARD_TABLES_ID)
-        .delete(ReviewTables.AUTO_MERGE_PROJECTS, Key.of(project.projectId()));
+        .putOrDelete(
+            ReviewTables.AUTO_MERGE_PROJECTS,
+            Key.of(project.projectId()),
+            project.projectId(),
+            indexed && hasAutoMerge);
   }
 
   /** Indexes the row of a snapshot with {@code key}, if it is a request to merge when ready. */

@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -80,20 +81,55 @@ public final class LogRetention {
   public static void purge(WriteBuffer buffer, String site, long projectId) {
     MutableTables tables = new MutableTables(buffer, projectId);
     if (new ProjectView(tables, site).exists()) {
-      removeFromShardIndexes(tables, site);
-      ReviewStateMachine.purgeProject(tables);
+      requireDelivered(new ProjectView(tables, site));
+      setIndexed(tables, false);
+      ReviewStateMachine.setIndexed(tables, false);
       // From here on the project does not exist, however many of its keys remain.
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
     }
-    if (ReviewFeed.removeSomeReviews(tables)) {
-      buffer.deleteRangeStart(Table.encodeBound(projectId, 0), Table.encodeBound(projectId + 1, 0));
-    }
+    deleteSomeRows(buffer, tables);
   }
 
-  private static void removeFromShardIndexes(MutableTables tables, String site) {
-    ProjectView view = new ProjectView(tables, site);
-    LogView log = view.log();
+  /** Deletes a bounded number of a project's rows, and returns whether none is left. */
+  @CanIgnoreReturnValue
+  public static boolean deleteSomeRows(WriteBuffer buffer, MutableTables project) {
+    return ReviewFeed.removeSomeReviews(project)
+        && buffer.deleteRangeStart(
+            Table.encodeBound(project.projectId(), 0),
+            Table.encodeBound(project.projectId() + 1, 0));
+  }
+
+  /** Enters a project's log in the shard's indexes, or removes it from them. */
+  public static void setIndexed(MutableTables project, boolean indexed) {
+    long projectId = project.projectId();
+    MutableTables shard = project.withProject(ShardView.SHARD_TABLES_ID);
+    LogView log = new LogView(project);
     LogState state = log.state();
+    state
+        .getOutboxesMap()
+        .forEach((peer, outbox) ->
+            shard.putOrDelete(
+                ShardView.PENDING_PROJECTS,
+                Key.of(peer).add(projectId),
+                projectId,
+                indexed && outbox.getPendingRecords() > 0));
+    shard.putOrDelete(
+        ShardView.STOPPED_PROJECTS,
+        Key.of(projectId),
+        projectId,
+        indexed && !state.getStreamFault().isEmpty());
+    log.find(state.getPayloadTrimmedPosition() + 1)
+        .ifPresent(oldest ->
+            shard.putOrDelete(
+                ShardView.OLDEST_PAYLOADS, createAgeKey(oldest.record()), projectId, indexed));
+    log.find(state.getTrimmedPosition() + 1)
+        .ifPresent(oldest ->
+            shard.putOrDelete(
+                ShardView.OLDEST_RECORDS, createAgeKey(oldest.record()), projectId, indexed));
+  }
+
+  private static void requireDelivered(ProjectView view) {
+    LogState state = view.log().state();
     if (!view.isClosedEverywhere()
         || state.getOutboxesMap().values().stream()
             .anyMatch(outbox -> outbox.getPendingRecords() > 0)) {
@@ -101,13 +137,6 @@ public final class LogRetention {
           Code.CONFLICT,
           "project %d is still open or has undelivered records".formatted(view.projectId()));
     }
-    tables
-        .withProject(ShardView.SHARD_TABLES_ID)
-        .delete(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()));
-    log.find(state.getPayloadTrimmedPosition() + 1)
-        .ifPresent(oldest -> deleteAgeIndex(tables, ShardView.OLDEST_PAYLOADS, oldest.record()));
-    log.find(state.getTrimmedPosition() + 1)
-        .ifPresent(oldest -> deleteAgeIndex(tables, ShardView.OLDEST_RECORDS, oldest.record()));
   }
 
   /** Enters the project in the shard's age indexes when {@code record} is its oldest entry. */

@@ -171,7 +171,8 @@ public final class DigestExchange {
           }
           try (ShardHandle shard = site.cluster().readShard(shardId)) {
             for (ProjectDigest digest : peerDigests) {
-              response.addDigests(computeDigest(shard.project(digest.getProjectId()), request));
+              response.addDigests(
+                  computeDigest(shard.requireProject(digest.getProjectId()), request));
             }
           }
         });
@@ -186,7 +187,7 @@ public final class DigestExchange {
     List<Command> commands = new ArrayList<>();
     try (ShardHandle shard = site.cluster().readShard(shardId)) {
       for (ProjectDigest digest : peerDigests) {
-        ProjectView view = shard.project(digest.getProjectId());
+        ProjectView view = shard.requireProject(digest.getProjectId());
         Acknowledge acknowledge =
             Acknowledge.newBuilder()
                 .setPeer(peer)
@@ -216,7 +217,7 @@ public final class DigestExchange {
     List<Command> commands = new ArrayList<>();
     try (ShardHandle shard = site.cluster().readShard(shardId)) {
       for (ProjectDigest digest : peerDigests) {
-        ProjectView view = shard.project(digest.getProjectId());
+        ProjectView view = shard.requireProject(digest.getProjectId());
         if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
           policy
               .planRestore(view, request.getPeer(), request.getNewIncarnation())

@@ -67,9 +67,11 @@ public final class SiteMonitor {
   /** Counts every record that was acknowledged to a client before the call. */
   public SiteStatus getStatus() {
     List<NodeReport> shardReports =
-        queries.queryShards(
-            site.cluster().listShards(),
-            shardIds -> ReportRequest.newBuilder().addAllShardIds(shardIds).build());
+        site.cluster()
+            .queryAllShards(() ->
+                queries.queryShards(
+                    site.cluster().listShards(),
+                    shardIds -> ReportRequest.newBuilder().addAllShardIds(shardIds).build()));
     List<NodeReport> nodeReports = queryNodes();
     Map<Long, String> faults = new TreeMap<>();
     Iterables.concat(nodeReports, shardReports)

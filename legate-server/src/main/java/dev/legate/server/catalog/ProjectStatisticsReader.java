@@ -89,7 +89,7 @@ public final class ProjectStatisticsReader {
     StatisticsResponse.Builder response = StatisticsResponse.newBuilder();
     try (ShardHandle shard = cluster.readShard(request.getShardId())) {
       for (long projectId : request.getProjectIdsList()) {
-        response.addProjects(readLocal(shard.project(projectId), shard.objects(projectId)));
+        response.addProjects(readLocal(shard.requireProject(projectId), shard.objects(projectId)));
       }
     }
     return response.build();

@@ -8,12 +8,15 @@ import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.admin.NodeDescription;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Refusal;
+import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +67,14 @@ public final class ClusterRoutes {
     }
   }
 
+  private record MoveRequest(long projectId, int shard) {}
+
+  private final ClusterNode cluster;
   private final NodeAdministration nodes;
   private final BackupRoutes backupRoutes;
 
   public ClusterRoutes(ClusterNode cluster) {
+    this.cluster = cluster;
     nodes = cluster.administration();
     backupRoutes = new BackupRoutes(cluster.createBackupSource());
   }
@@ -77,6 +84,7 @@ public final class ClusterRoutes {
     routes.post(NODES, SITE_ADMIN, this::addNode);
     routes.delete(NODES + "/{node}", SITE_ADMIN, this::removeNode);
     routes.post(NODES + "/{node}/replacement", SITE_ADMIN, this::replaceNode);
+    routes.post("/api/legate/v1/project-moves", SITE_ADMIN, this::moveProject);
     backupRoutes.register(routes);
   }
 
@@ -101,6 +109,16 @@ public final class ClusterRoutes {
     logger.info(
         "{} replaced the node {} with {}", request.principal().login(), name, address.name());
     respondWithNodes(request, 202);
+  }
+
+  private void moveProject(RequestContext request) {
+    MoveRequest move = request.readBody(MoveRequest.class);
+    var _ =
+        new CatalogView(cluster.catalog())
+            .findProject(move.projectId())
+            .orElseThrow(() -> HttpError.invalid("project_id names no project"));
+    boolean finished = cluster.getProjectMoves().requestMove(move.projectId(), move.shard());
+    request.respond(finished ? 200 : 202, Map.of("finished", finished));
   }
 
   private void respondWithNodes(RequestContext request, int status) {

@@ -51,6 +51,7 @@ public final class HttpError extends RuntimeException {
           case SITE_DISCONNECTED,
               UNAVAILABLE,
               PROJECT_UNKNOWN,
+              PROJECT_MOVED,
               PRUNE_EPOCH_CHANGED,
               STREAM_GAP,
               ATTEMPT_UNANSWERED,

@@ -32,7 +32,7 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "1";
+  static final String SCHEMA_VERSION = "2";
 
   static final Analyzer ANALYZER = new StandardAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";
@@ -49,12 +49,13 @@ final class ReviewDocuments {
 
   private ReviewDocuments() {}
 
-  static Term createKeyTerm(long projectId, int number) {
-    return new Term("key", projectId + "/" + number);
+  /** Includes the shard, because both shards of a move index the project independently. */
+  static Term createKeyTerm(int shardId, long projectId, int number) {
+    return new Term("key", shardId + "/" + projectId + "/" + number);
   }
 
-  static Term createProjectTerm(long projectId) {
-    return new Term("projectId", Long.toString(projectId));
+  static Term createProjectTerm(int shardId, long projectId) {
+    return new Term("projectId", shardId + "/" + projectId);
   }
 
   static Term createShardTerm(int shardId) {
@@ -89,8 +90,8 @@ final class ReviewDocuments {
     Document document = new Document();
     for (Term term :
         List.of(
-            createKeyTerm(projectId, number),
-            createProjectTerm(projectId),
+            createKeyTerm(shardId, projectId, number),
+            createProjectTerm(shardId, projectId),
             createShardTerm(shardId))) {
       document.add(new StringField(term.field(), term.text(), Field.Store.NO));
     }

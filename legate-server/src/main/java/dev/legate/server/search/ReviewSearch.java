@@ -112,7 +112,8 @@ public final class ReviewSearch {
             .setLimit(Math.clamp((long) offset + limit, 1, MAX_RESULT_COUNT))
             .build();
     Timer.Sample sample = Timer.start();
-    List<Optional<ShardSearchResponse>> responses = askShards(principal, request);
+    List<Optional<ShardSearchResponse>> responses =
+        cluster.queryAllShards(() -> askShards(principal, request));
     sample.stop(timer);
     boolean incomplete = responses.stream().anyMatch(Optional::isEmpty);
     return IntStream.range(0, queries.size())

@@ -144,13 +144,13 @@ final class SearchIndex implements AutoCloseable {
   private void indexEntry(int shardId, ReviewView view, int number) throws IOException {
     long projectId = view.project().projectId();
     if (number == 0) {
-      writer.deleteDocuments(ReviewDocuments.createProjectTerm(projectId));
+      writer.deleteDocuments(ReviewDocuments.createProjectTerm(shardId, projectId));
     }
     if (!view.project().exists()) {
       return;
     }
     for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {
-      Term key = ReviewDocuments.createKeyTerm(projectId, changedNumber);
+      Term key = ReviewDocuments.createKeyTerm(shardId, projectId, changedNumber);
       isolator.runTask(
           key,
           () -> {

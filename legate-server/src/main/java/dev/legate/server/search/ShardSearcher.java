@@ -50,7 +50,7 @@ final class ShardSearcher {
         Term scope =
             request.getProjectId() == 0
                 ? ReviewDocuments.createShardTerm(request.getShardId())
-                : ReviewDocuments.createProjectTerm(request.getProjectId());
+                : ReviewDocuments.createProjectTerm(request.getShardId(), request.getProjectId());
         Map<Long, Optional<ProjectAccess>> accessByProjectId = new HashMap<>();
         ShardSearchResponse.Builder response = ShardSearchResponse.newBuilder();
         for (String text : request.getQueriesList()) {

@@ -100,7 +100,7 @@ final class QueueUpdater {
     List<Command> commands = new ArrayList<>();
     try (ShardHandle shard = cluster.readShard(update.getShardId())) {
       for (long projectId : update.getProjectIdsList()) {
-        DeliveryQueue queue = new DeliveryQueue(shard.project(projectId), update.getHook());
+        DeliveryQueue queue = new DeliveryQueue(shard.requireProject(projectId), update.getHook());
         commands.addAll(
             update.getAction() == QueueUpdate.Action.DELETE
                 ? queue.deleteAll()

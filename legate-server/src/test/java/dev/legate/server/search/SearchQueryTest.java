@@ -69,7 +69,7 @@ class SearchQueryTest {
   void noTextEscapesItsScope(@ForAll("provideQueries") String text) {
     assertThat(
             ReviewDocuments.createQuery(
-                    SearchQuery.parse(text, "asha"), ReviewDocuments.createProjectTerm(7))
+                    SearchQuery.parse(text, "asha"), ReviewDocuments.createProjectTerm(1, 7))
                 .toString())
         .startsWith("#projectId:7");
   }
