@@ -54,6 +54,11 @@ require_maven() {
   install_conda_package maven maven
 }
 
+# The class of a deleted Protocol Buffers message would stay, and no longer compile.
+delete_generated_sources() {
+  rm -rf "$repository_root"/legate-*/target/{generated-sources,protobuf-maven-plugin}
+}
+
 # Builds the module $1 into $1/target/lib, unless no source changed since the last build.
 build_if_stale() {
   local module=$1
@@ -70,6 +75,7 @@ build_if_stale() {
   touch "$stamp.pending"
   # Unlinked rather than overwritten, so that running JVMs keep their open jars.
   rm -rf "$repository_root/$module/target/lib"
+  delete_generated_sources
   local output
   output=$(cd "$repository_root" &&
     mvn --batch-mode --quiet -Dquick -Dmaven.test.skip --projects "$module" --also-make package 2>&1) ||

@@ -30,7 +30,7 @@ final class BootstrapCommand implements Callable<Integer> {
       names = "--shards",
       paramLabel = "COUNT",
       description =
-          "Project shards, the same on every node. Default: two for each node, at least 6.")
+          "Initial project shards, the same on every node. The default, two for each node and at least 6, suits any size, because a growing site splits them.")
   private @Nullable Integer shardCount;
 
   @Override
