@@ -1358,6 +1358,7 @@ components:
         recovering: {type: boolean}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         stoppedStreams: {type: array, items: {$ref: "#/components/schemas/StoppedStream"}}
+        stalledStreams: {type: array, items: {$ref: "#/components/schemas/StalledStream"}}
     Peer:
       type: object
       required: [site, connected, pendingRecords, pendingBytes]
@@ -1373,6 +1374,12 @@ components:
         recordsPerSecond: {type: number}
         bytesPerSecond: {type: integer}
         secondsRemaining: {type: [integer, "null"]}
+    StalledStream:
+      type: object
+      properties:
+        project: {type: string}
+        peer: {type: string}
+        reason: {type: string}
     StoppedStream:
       type: object
       properties:

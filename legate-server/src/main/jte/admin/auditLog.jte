@@ -8,7 +8,7 @@
 @param AuditLog.Page log
 <form class="row">
   <input type="search" name="actor" value="${page.getParameter("actor")}" aria-label="User" placeholder="Any user">
-  <label class="choice"><input type="checkbox" name="flagged" value="true" checked="${page.getParameter("flagged").equals("true")}">Only writes after a revocation</label>
+  <label class="choice"><input type="checkbox" name="flagged" value="true" checked="${page.getParameter("flagged").equals("true")}">Only flagged entries</label>
   <button class="button">Filter</button>
 </form>
 <ul id="audit-entries" class="card item-list" data-live="${log.entries().stream().allMatch(entry -> entry.path("final").asBoolean()) ? null : "#"}">

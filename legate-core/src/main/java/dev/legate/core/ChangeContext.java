@@ -26,6 +26,7 @@ public final class ChangeContext {
   private final MutableTables tables;
   private final ProjectView view;
   private final ProjectRecordOrBuilder record;
+  private boolean settingsChanged;
 
   public ChangeContext(MutableTables tables, String site, ProjectRecordOrBuilder record) {
     this.tables = tables;
@@ -78,14 +79,25 @@ public final class ChangeContext {
     }
   }
 
+  /** Changes project-wide settings, on which every later command depends. */
   public void updateState(Consumer<ProjectState.Builder> update) {
+    settingsChanged = true;
+    updateCounters(update);
+  }
+
+  boolean hasChangedSettings() {
+    return settingsChanged;
+  }
+
+  /** Changes checksums, times or number blocks, which does not order records. */
+  public void updateCounters(Consumer<ProjectState.Builder> update) {
     ProjectState.Builder state = view.state().toBuilder();
     update.accept(state);
     tables.put(ProjectView.STATE, Key.EMPTY, state.build());
   }
 
   public void updateSite(String name, Consumer<SiteState.Builder> update) {
-    updateState(state ->
+    updateCounters(state ->
         update.accept(
             state.getSitesBuilderList().stream()
                 .filter(member -> member.getName().equals(name))

@@ -1,7 +1,9 @@
 package dev.legate.core;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.LeaseView;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Actor;
@@ -13,6 +15,8 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
+import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
@@ -55,6 +59,11 @@ public final class CommandContext {
       record.setPushPart(command.getPushPart());
     }
     this.changes = new ChangeContext(tables, site, record);
+
+    if (command.hasPush()) {
+      // The state machine cannot see which LFS objects the pushed commits point to.
+      tables.tracker().addRead(ProjectView.LFS_OBJECTS, Key.EMPTY, Key.EMPTY);
+    }
   }
 
   /** Returns the project's state, including the changes emitted so far. */
@@ -104,8 +113,14 @@ public final class CommandContext {
 
   /** Adds {@code change} to the record and applies it at once. */
   public void emit(Change change) {
-    changes.apply(change);
+    changes.tables().tracker().runApplication(() -> changes.apply(change));
     record.addChanges(change);
+    // The other site answers a handoff in the commit that applies it, so its accesses count too.
+    EarlyRecords.findHandoffScope(record, change)
+        .ifPresent(scope -> {
+          LeaseView.declareWrite(changes.tables(), scope);
+          ReviewLoans.declareAccesses(changes.tables(), site(), scope);
+        });
   }
 
   public void emit(Change.Builder change) {
@@ -152,6 +167,13 @@ public final class CommandContext {
     if (record.getChangesCount() == 0) {
       return new Outcome(result.build(), List.of(), false);
     }
+
+    changes
+        .tables()
+        .tracker()
+        .toFootprint(ProjectView.STATE)
+        .ifPresent(footprint ->
+            record.setFootprint(footprint.setChangesSettings(changes.hasChangedSettings())));
     ProjectRecord finished = record.setResult(result.setSequence(record.getSequence())).build();
     LoggedRecord logged =
         new LogWriter(changes.tables(), site())

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
-import dev.legate.core.lease.Leases;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.ApplyRecord;
@@ -184,7 +183,8 @@ public final class ShardStateMachine {
     Command response = newResponse(command, command.getTimeMillis()).build();
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
     records.addAll(
-        runHandler(tables, response, context -> Leases.answerRecalls(context, changes)).records());
+        runHandler(tables, response, context -> RecordReceiver.respondToChanges(context, changes))
+            .records());
     return accept(records, outcome.storesObjects());
   }
 

@@ -30,6 +30,7 @@ import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.federation.write.CallOrdering;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
@@ -72,7 +73,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     new StreamReceiver(site, watcher, new BacklogGate(credits)).registerMethods(transport);
     calls =
         new SiteCalls(
-            site, transport, streams, new EarlyDelivery(site, transport, meters), watcher);
+            site,
+            transport,
+            new CallOrdering(site, streams, new EarlyDelivery(site, transport, meters)),
+            watcher);
     attempts = new RemoteAttempts(site, links, calls);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);

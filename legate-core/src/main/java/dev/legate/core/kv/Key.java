@@ -3,6 +3,7 @@ package dev.legate.core.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -11,14 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
 public final class Key {
-  public static final Key EMPTY = new Key(new byte[0]);
+  public static final Key EMPTY = new Key(new byte[0], new int[] {0});
 
   private static final byte[] TERMINATOR = {0};
 
   private final byte[] encoded;
 
-  private Key(byte[] encoded) {
+  /** The length of the encoding after each complete element, starting with none. */
+  private final int[] elementEnds;
+
+  private Key(byte[] encoded, int[] elementEnds) {
     this.encoded = encoded;
+    this.elementEnds = elementEnds;
   }
 
   public static Key of(String text) {
@@ -26,7 +31,7 @@ public final class Key {
   }
 
   public static Key of(long number) {
-    return new Key(Longs.toByteArray(number));
+    return EMPTY.add(number);
   }
 
   /** Returns a scan prefix that matches every key whose first string starts with {@code text}. */
@@ -35,16 +40,16 @@ public final class Key {
   }
 
   public Key add(String text) {
-    return new Key(Bytes.concat(encoded, encodeText(text), TERMINATOR));
+    return endElement(Bytes.concat(encoded, encodeText(text), TERMINATOR));
   }
 
   public Key add(long number) {
-    return new Key(Bytes.concat(encoded, Longs.toByteArray(number)));
+    return endElement(Bytes.concat(encoded, Longs.toByteArray(number)));
   }
 
   /** Appends an unterminated string, for scans. */
   public Key addPrefix(String text) {
-    return new Key(Bytes.concat(encoded, encodeText(text)));
+    return new Key(Bytes.concat(encoded, encodeText(text)), elementEnds);
   }
 
   @Override
@@ -63,6 +68,15 @@ public final class Key {
 
   byte[] getEncoded() {
     return encoded;
+  }
+
+  /** Returns whether the first {@code length} bytes end with a complete element or a slash. */
+  boolean hasBoundaryAt(int length) {
+    return Ints.contains(elementEnds, length) || encoded[length - 1] == '/';
+  }
+
+  private Key endElement(byte[] extended) {
+    return new Key(extended, Ints.concat(elementEnds, new int[] {extended.length}));
   }
 
   private static byte[] encodeText(String text) {

@@ -3,10 +3,12 @@ package dev.legate.core.kv;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Typed reads and writes of one project's tables, for the duration of one command. */
 public final class MutableTables extends Tables {
   private final WriteBuffer buffer;
+  private final KeyTracker tracker = new KeyTracker();
 
   /** Rows with the empty key hold project-wide state, which one command reads many times. */
   private final Map<Table<?>, Optional<?>> decodedSingletons = new HashMap<>();
@@ -21,9 +23,21 @@ public final class MutableTables extends Tables {
     return new MutableTables(buffer, projectId);
   }
 
+  public KeyTracker tracker() {
+    return tracker;
+  }
+
+  @Override
+  public <V> void scanRange(
+      Table<V> table, Key firstKey, Key lastPrefix, ScanOrder order, Predicate<V> visitor) {
+    tracker.addRead(table, firstKey, lastPrefix);
+    super.scanRange(table, firstKey, lastPrefix, order, visitor);
+  }
+
   @Override
   @SuppressWarnings("unchecked") // A Table<V> maps only to an Optional<V>.
   public <V> Optional<V> find(Table<V> table, Key key) {
+    tracker.addRead(table, key, key);
     if (!key.isEmpty()) {
       return super.find(table, key);
     }
@@ -31,6 +45,7 @@ public final class MutableTables extends Tables {
   }
 
   public <V> void put(Table<V> table, Key key, V value) {
+    tracker.addWrite(table, key);
     buffer.put(table.encodeKey(projectId(), key), table.encodeValue(value));
     if (key.isEmpty()) {
       decodedSingletons.put(table, Optional.of(value));
@@ -46,6 +61,7 @@ public final class MutableTables extends Tables {
   }
 
   public void delete(Table<?> table, Key key) {
+    tracker.addWrite(table, key);
     buffer.delete(table.encodeKey(projectId(), key));
     decodedSingletons.remove(table);
   }

@@ -34,10 +34,18 @@ public final class Table<V> {
   private final Function<V, byte[]> encoder;
   private final Function<byte[], V> decoder;
 
+  private final boolean holdsPermissions;
+
   private Table(int id, Function<V, byte[]> encoder, Function<byte[], V> decoder) {
+    this(id, encoder, decoder, /* holdsPermissions= */ false);
+  }
+
+  private Table(
+      int id, Function<V, byte[]> encoder, Function<byte[], V> decoder, boolean holdsPermissions) {
     this.id = id;
     this.encoder = encoder;
     this.decoder = decoder;
+    this.holdsPermissions = holdsPermissions;
   }
 
   public static <V extends MessageLite> Table<V> ofMessages(int id, Parser<V> parser) {
@@ -65,6 +73,19 @@ public final class Table<V> {
   public Table<V> orDecodeWith(Function<byte[], Optional<V>> olderDecoder) {
     return new Table<>(
         id, encoder, bytes -> olderDecoder.apply(bytes).orElseGet(() -> decoder.apply(bytes)));
+  }
+
+  /** Marks the rows as permissions to write: no change of one overtakes a record that read it. */
+  public Table<V> asPermissions() {
+    return new Table<>(id, encoder, decoder, /* holdsPermissions= */ true);
+  }
+
+  boolean holdsPermissions() {
+    return holdsPermissions;
+  }
+
+  int id() {
+    return id;
   }
 
   /** Returns the smallest shard key of table {@code tableId} in a project. */

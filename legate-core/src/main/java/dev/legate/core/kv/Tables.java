@@ -46,7 +46,7 @@ public sealed class Tables permits MutableTables {
   }
 
   /** Visits the values from {@code firstKey} through the last key under {@code lastPrefix}. */
-  public final <V> void scanRange(
+  public <V> void scanRange(
       Table<V> table, Key firstKey, Key lastPrefix, ScanOrder order, Predicate<V> visitor) {
     byte[] startKey = table.encodeKey(projectId, firstKey);
     byte[] endKey = incrementPrefix(table.encodeKey(projectId, lastPrefix));

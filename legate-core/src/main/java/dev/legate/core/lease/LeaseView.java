@@ -1,6 +1,7 @@
 package dev.legate.core.lease;
 
 import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
 
 /** Reads a project's lease table. */
 public final class LeaseView {
-  static final Table<Lease> ROWS = Table.ofMessages(0x05, Lease.parser());
+  static final Table<Lease> ROWS = Table.ofMessages(0x05, Lease.parser()).asPermissions();
   static final Table<LeasePin> PINS = Table.ofMessages(0x06, LeasePin.parser());
 
   /** The scopes whose row has a home site. */
@@ -48,6 +49,11 @@ public final class LeaseView {
       }
     }
     return Optional.empty();
+  }
+
+  /** Orders the record of {@code tables} as if it changed the row of {@code scope}. */
+  public static void declareWrite(MutableTables tables, String scope) {
+    tables.tracker().addWrite(ROWS, Key.of(scope));
   }
 
   /** Returns the row of exactly this scope. */

@@ -177,7 +177,7 @@ public final class ReviewNumbers {
             change.getGranted(),
             cursor.getNextNumber(),
             site -> site.addReservedNumbers(change.getGranted()));
-        context.updateState(
+        context.updateCounters(
             state -> state.getNumberCursorBuilder().setNextNumber(change.getGranted().getEnd()));
       }
       case OVERFLOW_GRANTED -> {
@@ -187,13 +187,13 @@ public final class ReviewNumbers {
             change.getOverflowGranted(),
             cursor.getNextOverflowNumber(),
             site -> site.setOverflowNumbers(change.getOverflowGranted()));
-        context.updateState(state ->
+        context.updateCounters(state ->
             state
                 .getNumberCursorBuilder()
                 .setNextOverflowNumber(change.getOverflowGranted().getEnd()));
       }
       case SKIPPED_THROUGH ->
-          context.updateState(state -> {
+          context.updateCounters(state -> {
             int number = change.getSkippedThrough();
             state
                 .getNumberCursorBuilder()
@@ -246,7 +246,7 @@ public final class ReviewNumbers {
     if (origin.equals(project.getPrimary())
         && number == project.getNumberCursor().getNextNumber()
         && !isOverflow(number)) {
-      context.updateState(state -> state.getNumberCursorBuilder().setNextNumber(number + 1));
+      context.updateCounters(state -> state.getNumberCursorBuilder().setNextNumber(number + 1));
       return;
     }
     context.updateSite(

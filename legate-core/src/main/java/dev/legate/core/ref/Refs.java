@@ -118,7 +118,7 @@ public final class Refs {
             .setUserId(context.record().getActor().getUserId())
             .setTimeMillis(context.record().getTimeMillis())
             .build());
-    context.updateState(state ->
+    context.updateCounters(state ->
         state
             .setRefGeneration(state.getRefGeneration() + 1)
             .setPushedAtMillis(computePushTime(context, state))
@@ -138,7 +138,7 @@ public final class Refs {
 
   /** Counts a new revision as a push, because one to {@code refs/for/} has no ref change. */
   public static void advancePushTime(ChangeContext context) {
-    context.updateState(state -> state.setPushedAtMillis(computePushTime(context, state)));
+    context.updateCounters(state -> state.setPushedAtMillis(computePushTime(context, state)));
   }
 
   /** A maximum, because sites apply concurrent records in different orders. */

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which statuses of a review's head count for the rules of its target. */
@@ -33,6 +34,22 @@ public final class RequiredStatuses {
 
   /** {@code pusherLogins} has the review's author and the users who pushed to it. */
   static List<MergeBlocker> listBlockers(ReviewView view, Review review, Set<String> pusherLogins) {
+    return evaluateRequirements(view, review, pusherLogins).stream()
+        .flatMap(requirement -> requirement.findBlocker().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the statuses that decide the requirements. */
+  static List<CommitStatus> listCounted(ReviewView view, Review review, Set<String> pusherLogins) {
+    return evaluateRequirements(view, review, pusherLogins).stream()
+        .flatMap(requirement -> Stream.ofNullable(requirement.counted))
+        .distinct()
+        .toList();
+  }
+
+  private static List<Requirement> evaluateRequirements(
+      ReviewView view, Review review, Set<String> pusherLogins) {
     List<Requirement> requirements = new ArrayList<>();
     for (ProtectionRule rule : view.project().listProtectionRules(Reviews.getTargetRef(review))) {
       for (String context : rule.getRequiredStatusesList()) {
@@ -57,10 +74,7 @@ public final class RequiredStatuses {
     if (scannedCount.get() == MAX_SCANNED_COUNT) {
       undecided.forEach(requirement -> requirement.counted = null);
     }
-    return requirements.stream()
-        .flatMap(requirement -> requirement.findBlocker().stream())
-        .distinct()
-        .toList();
+    return requirements;
   }
 
   private static final class Requirement {

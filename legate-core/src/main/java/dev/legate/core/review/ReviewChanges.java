@@ -119,7 +119,9 @@ final class ReviewChanges {
     }
     for (ReviewEvent event : update.getEventsList()) {
       appendEvent(event);
-      if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED) {
+      // Writing a known label again would make all reviews with that label depend on each other.
+      if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED
+          && tables.find(ReviewTables.LABELS, Key.of(event.getDetail())).isEmpty()) {
         tables.put(ReviewTables.LABELS, Key.of(event.getDetail()), event.getDetail());
       }
     }

@@ -3,14 +3,20 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.LeaseView;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewLoan;
 import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.ref.RefView;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Separates a review from its source branch's lease for a merge at another site. The branch stays
@@ -38,6 +44,23 @@ public final class ReviewLoans {
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.setLoan(ReviewLoan.newBuilder().setSourceVersion(sourceVersion));
     writer.commit();
+  }
+
+  /** Orders a handoff of {@code scope} like the start or end of a loan that it can cause. */
+  public static void declareAccesses(MutableTables tables, String site, String scope) {
+    // A view without tracking, because the handoff does not depend on these reads.
+    ProjectView view = new ProjectView(tables.reader(), site, tables.projectId());
+    Stream.concat(
+            Scopes.parseReviewNumber(scope)
+                .flatMap(new ReviewView(view)::findReview)
+                .filter(Reviews::followsBranch)
+                .stream(),
+            listReviews(view).stream().filter(review -> Reviews.getSourceRef(review).equals(scope)))
+        .forEach(review -> {
+          tables.tracker().addWrite(ReviewTables.REVIEWS, Key.of(review.getNumber()));
+          LeaseView.declareWrite(tables, Reviews.getSourceRef(review));
+          var _ = new RefView(tables).find(Reviews.getTargetRef(review));
+        });
   }
 
   /** Applies to the review what happened to its branch, and to the branch what the merge asked. */

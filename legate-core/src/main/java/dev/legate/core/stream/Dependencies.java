@@ -1,148 +1,96 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Footprint;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.ProtectionRule;
-import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.ref.BranchPattern;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.ReviewView;
-import dev.legate.core.review.Reviews;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * Selects the part of a backlog that certain refs, scopes or reviews depend on.
+ * Selects the part of a backlog that a call depends on, from the footprints of the records.
  *
- * <p>A change writes and reads names. Two names overlap if one is the other or its ancestor, which
- * covers nested lease scopes and a ref against its directory. A record depends on every earlier
- * record that writes a name overlapping one that it writes or reads. It may overtake an earlier
- * reader of what it writes, because no change is verified against a name that it only reads.
+ * <p>A call or a record depends on each earlier record that writes a key that it reads. A record
+ * also depends on each earlier one that verifies a key that it writes.
  */
 public final class Dependencies {
-  private static final String STATUSES = "all/statuses";
-  private static final String LFS_OBJECTS = "all/lfs-objects";
-  private static final String PROTECTION = "all/protection";
-
-  private final Set<String> names = new HashSet<>();
-  private final Set<String> namesAndAncestors = new HashSet<>();
+  private final Set<Integer> readKeys;
+  private final String requestId;
+  private final Set<Integer> writtenKeys = new HashSet<>();
   private final List<LoggedRecord> selected = new ArrayList<>();
-  private boolean ordered;
+  private boolean overtakable = true;
 
-  private Dependencies() {}
+  private Dependencies(Set<Integer> readKeys, String requestId) {
+    this.readKeys = new HashSet<>(readKeys);
+    this.requestId = requestId;
+  }
 
   /**
-   * Returns, in log order, the records that {@code peer} lacks and that {@code subjects} depend on,
-   * or empty if nothing may overtake this backlog.
+   * Returns, in log order, the records that {@code peer} lacks and needs for a call, or empty if
+   * nothing may overtake this backlog.
+   *
+   * @param readKeys what the call reads, from {@link dev.legate.core.ReadSets}
+   * @param requestId selects the record that the call wrote, unless it is empty
    */
   public static Optional<List<LoggedRecord>> select(
-      ProjectView view, String peer, Collection<String> subjects) {
+      ProjectView view, String peer, Set<Integer> readKeys, String requestId) {
     LogView log = view.log();
     VersionVector acknowledged = log.getOutbox(peer).getAcknowledged();
-    if (log.needsSnapshot(acknowledged)) {
+    // A catalog version stands for all catalog records up to it.
+    if (view.projectId() == ProjectView.CATALOG_ID || log.needsSnapshot(acknowledged)) {
       return Optional.empty();
     }
-    Dependencies dependencies = new Dependencies();
-    subjects.forEach(subject -> dependencies.addSubject(view, subject));
+    Dependencies dependencies = new Dependencies(readKeys, requestId);
+    String primary = view.state().getPrimary();
     log.scanMissingBackward(
         acknowledged,
         logged -> {
-          // What a site applied early at the peer's request, or at the primary's, the peer has or
-          // gets first.
-          ProjectRecord record = logged.record();
-          boolean redundant =
-              record.getChanges(record.getChangesCount() - 1).hasEarlyRecord()
-                  && (record.getWriterSite().equals(peer)
-                      || !record.getOrigin().equals(view.state().getPrimary()));
-          if (!redundant) {
-            dependencies.visit(logged);
+          if (!isRedundant(logged.record(), peer, primary)) {
+            dependencies.visitRecord(logged);
           }
-          return !dependencies.ordered;
+          return dependencies.overtakable;
         });
-    return dependencies.ordered ? Optional.empty() : Optional.of(dependencies.selected.reversed());
+    return dependencies.overtakable
+        ? Optional.of(dependencies.selected.reversed())
+        : Optional.empty();
   }
 
-  private void addSubject(ProjectView view, String subject) {
-    addName(subject);
-    Scopes.parseReviewNumber(subject)
-        .flatMap(new ReviewView(view)::findReview)
-        .ifPresent(review -> {
-          addName(Reviews.getScope(review));
-          addName(Reviews.getTargetRef(review));
-          addName(STATUSES);
-        });
+  /** What a site applied early for the peer or for the primary, the peer has or gets first. */
+  private static boolean isRedundant(ProjectRecord record, String peer, String primary) {
+    return record.getChangesList().getLast().hasEarlyRecord()
+        && (record.getWriterSite().equals(peer) || !record.getOrigin().equals(primary));
   }
 
-  private void visit(LoggedRecord logged) {
-    List<String> writes = new ArrayList<>();
-    List<String> reads = new ArrayList<>();
-    collectNames(logged.record(), writes, reads);
-    if (writes.stream().anyMatch(this::overlaps)) {
+  private void visitRecord(LoggedRecord logged) {
+    List<ProjectRecord> records = EarlyRecords.flatten(logged.record()).toList();
+    overtakable = records.stream().allMatch(Dependencies::isOvertakable);
+    if (records.stream().anyMatch(this::isNeeded)) {
       selected.add(logged);
-      writes.forEach(this::addName);
-      reads.forEach(this::addName);
-    }
-  }
-
-  private void collectNames(ProjectRecord record, List<String> writes, List<String> reads) {
-    for (Change change : record.getChangesList()) {
-      switch (change.getKindCase()) {
-        case REF -> {
-          writes.add(change.getRef().getName());
-          reads.add(LFS_OBJECTS);
-        }
-        case LEASE -> {
-          writes.add(change.getLease().getScope());
-          reads.add(PROTECTION);
-        }
-        case LEASE_RECALLED -> writes.add(change.getLeaseRecalled().getScope());
-        case PIN -> writes.add(change.getPin().getScope());
-        case PROTECTION -> {
-          writes.add(PROTECTION);
-          // Without the lease row of its scope, a rule would not keep its names at the primary.
-          for (ProtectionRule rule : change.getProtection().getRulesList()) {
-            reads.add(new BranchPattern(rule.getPattern()).getEnclosingScope());
-          }
-        }
-        case LFS_OBJECT -> writes.add(LFS_OBJECTS);
-        case REVIEW -> collectNames(change.getReview(), writes, reads);
-        case EARLY_RECORD ->
-            collectNames(LoggedRecord.decode(change.getEarlyRecord()), writes, reads);
-        // Number blocks are updated only when the stream reaches the record.
-        case NUMBERS -> {}
-        case SITE, CATALOG, SETTING, KIND_NOT_SET -> ordered = true;
+      for (ProjectRecord record : records) {
+        readKeys.addAll(record.getFootprint().getReadList());
+        readKeys.addAll(record.getFootprint().getVerifiedList());
+        writtenKeys.addAll(record.getFootprint().getWrittenList());
       }
     }
   }
 
-  private static void collectNames(ReviewChange change, List<String> writes, List<String> reads) {
-    writes.add(change.hasStatus() ? STATUSES : Scopes.ofReview(change.getNumber()));
-    if (change.hasUpdate()) {
-      Review review = change.getUpdate().getReview();
-      if (!review.getSourceBranch().isEmpty()) {
-        writes.add(Reviews.getSourceRef(review));
-      }
-      reads.add(Reviews.getTargetRef(review));
-      reads.add(Scopes.ofReview(review.getCurrentRevision().getParentReview()));
-    }
+  private boolean isNeeded(ProjectRecord record) {
+    Footprint footprint = record.getFootprint();
+    return footprint.getChangesSettings()
+        || !Collections.disjoint(readKeys, footprint.getWrittenList())
+        || !Collections.disjoint(writtenKeys, footprint.getVerifiedList())
+        || (!requestId.isEmpty() && record.getRequestId().equals(requestId));
   }
 
-  private void addName(String name) {
-    if (names.add(name)) {
-      namesAndAncestors.addAll(RefNames.listSelfAndAncestors(name));
-    }
-  }
-
-  private boolean overlaps(String name) {
-    return namesAndAncestors.contains(name)
-        || RefNames.listSelfAndAncestors(name).stream().anyMatch(names::contains);
+  private static boolean isOvertakable(ProjectRecord record) {
+    return record.hasFootprint()
+        && record.getFormatVersion() == FormatVersion.CURRENT
+        && record.getChangesList().stream().noneMatch(Change::hasSite);
   }
 }

@@ -11,12 +11,15 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -72,6 +75,21 @@ public final class EarlyRecords {
         .filter(change -> !change.hasNumbers())
         .forEach(embedded::apply);
     context.tables().put(APPLIED_EARLY, createKey(encoded), record.getSequence());
+  }
+
+  /** Returns whether the receiver must answer {@code record} before it applies the next one. */
+  public static boolean endsCommand(ProjectRecord record) {
+    return flatten(record)
+        .anyMatch(inner ->
+            inner.getChangesList().stream()
+                .anyMatch(change -> findHandoffScope(inner, change).isPresent()));
+  }
+
+  /** Returns the scope that a change of {@code record} recalls or gives to another site. */
+  public static Optional<String> findHandoffScope(ProjectRecordOrBuilder record, Change change) {
+    Lease lease = change.hasLeaseRecalled() ? change.getLeaseRecalled() : change.getLease();
+    return Optional.of(lease.getScope())
+        .filter(scope -> !scope.isEmpty() && !lease.getSite().equals(record.getOrigin()));
   }
 
   /** Returns {@code record} and the records embedded in it. */

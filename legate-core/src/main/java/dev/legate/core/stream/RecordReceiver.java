@@ -16,6 +16,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import java.util.List;
@@ -126,16 +127,22 @@ public final class RecordReceiver {
   /** Returns whether the applied record may ask this site for a record of its own. */
   public boolean needsResponse() {
     return !delivery.getRecovering()
-        && !view.isPrimary()
         && view.findSite(view.site()).filter(site -> !site.getRetired()).isPresent()
         && record.getChangesList().stream()
-            .anyMatch(change -> change.hasLeaseRecalled() || change.hasSite());
+            .anyMatch(change ->
+                change.hasLeaseRecalled() || change.hasSite() || MissedStatuses.isMerge(change));
   }
 
-  /** Answers recalls and close requests in the commit that applies them, so none is forgotten. */
+  /** Answers the record in the commit that applies it, so that no answer is forgotten. */
   public void respond(CommandContext response) {
-    Leases.answerRecalls(response, changes);
+    respondToChanges(response, changes);
     Membership.confirmClosed(response);
+  }
+
+  /** The part of a response that is due when {@code changes} apply, early or in their stream. */
+  public static void respondToChanges(CommandContext response, List<Change> changes) {
+    Leases.answerRecalls(response, changes);
+    MissedStatuses.flagMerges(response, changes);
   }
 
   /** The primary takes a replica's records only from that replica. */

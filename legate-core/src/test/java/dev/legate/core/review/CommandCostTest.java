@@ -158,7 +158,7 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.getSetAttentionBuilder().setUser(BEN).setRequired(true));
       measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
       measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
-      measure(frankfurt, buildStatus(BEN, HEAD, "ci", State.SUCCESS));
+      measure(frankfurt, buildStatus(ReviewCommands.CHEN, HEAD, "ci", State.SUCCESS));
       measureOnReview(command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
       ReviewView reviews = new ReviewView(frankfurt.view());
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();

@@ -3,6 +3,7 @@ package dev.legate.federation.stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
@@ -11,12 +12,12 @@ import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.SiteMethod;
@@ -56,6 +57,12 @@ public final class EarlyDelivery {
   private static final int MAX_RECORD_COUNT = 1000;
   private static final int MAX_PART_BYTES = 1 << 20;
 
+  /** The last command repeats all records as its prerequisites. */
+  private static final int MAX_RECORD_BYTES = SiteCluster.MAX_COMMAND_BYTES / 2;
+
+  /** Once the peer has applied {@code after}, it is current on {@code readKeys}. */
+  public record Result(VersionVector after, Set<Integer> readKeys, int recordCount) {}
+
   private record Delivered(StreamKey stream, long position) {}
 
   private final LocalSite site;
@@ -74,28 +81,26 @@ public final class EarlyDelivery {
   }
 
   /**
-   * Returns what {@code peer} must have applied to be current on {@code subjects}: all of {@code
-   * log}, or only what it has acknowledged if this call delivered the rest that matters.
+   * Delivers the records that a call depends on. Returns empty if the call must wait for the
+   * stream.
+   *
+   * @param readKeys and {@code requestId} as for {@link Dependencies#select}
    */
-  public VersionVector deliverAhead(
-      long projectId, String peer, LogState log, List<String> subjects) {
-    OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
-    if (subjects.isEmpty() || !site.config().orderPerRef() || !hasBacklog(projectId, outbox)) {
-      return log.getApplied();
-    }
-    try (ProjectHandle project = site.cluster().read(projectId)) {
-      Optional<List<LoggedRecord>> records = Dependencies.select(project.view(), peer, subjects);
-      if (records.isPresent()
-          && trySend(project.view(), new StreamKey(projectId, peer), records.get())) {
-        return project.view().log().getOutbox(peer).getAcknowledged();
-      }
+  public Optional<Result> deliverAhead(
+      ProjectView view, String peer, Set<Integer> readKeys, String requestId) {
+    try {
+      return Dependencies.select(view, peer, readKeys, requestId)
+          .filter(records -> trySend(view, new StreamKey(view.projectId(), peer), records))
+          .map(records ->
+              new Result(view.log().getOutbox(peer).getAcknowledged(), readKeys, records.size()));
     } catch (RefusedException | OutcomeUnknownException | RpcException e) {
-      logger.debug("Records of project {} wait for their stream to {}", projectId, peer, e);
+      logger.debug("Records of project {} wait for their stream to {}", view.projectId(), peer, e);
+      return Optional.empty();
     }
-    return log.getApplied();
   }
 
-  private boolean hasBacklog(long projectId, OutboxState outbox) {
+  /** Returns whether the outbox is long enough for overtaking to save time. */
+  public boolean hasBacklog(long projectId, OutboxState outbox) {
     return outbox.getPendingBytes() >= MIN_BACKLOG_BYTES
         || (outbox.getPendingRecords() >= MIN_BACKLOG_RECORDS
             && site.readStale(
@@ -118,6 +123,7 @@ public final class EarlyDelivery {
       }
     }
     if (records.size() > MAX_RECORD_COUNT
+        || records.stream().mapToLong(logged -> logged.encoded().size()).sum() > MAX_RECORD_BYTES
         || unsent.stream().mapToLong(LoggedRecord::transferBytes).sum() > MAX_TOTAL_BYTES) {
       return false;
     }
@@ -150,6 +156,7 @@ public final class EarlyDelivery {
           Math.max(command.getCatalogVersion(), logged.record().getCatalogVersion()));
     } while (!unsent.isEmpty()
         && byteCount < MAX_PART_BYTES
+        && !EarlyRecords.endsCommand(part.getLast().record())
         && payloads.getLast().getFilesCount() == 0);
     command.setObjects(Payloads.merge(payloads));
 

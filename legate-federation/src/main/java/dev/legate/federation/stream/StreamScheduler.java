@@ -2,7 +2,7 @@ package dev.legate.federation.stream;
 
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
@@ -35,15 +35,18 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Runs a {@link ProjectStream} for each non-empty outbox in the shards that this node leads. */
 public final class StreamScheduler implements RecordListener {
-  private static final RpcMethod<ExpediteRequest, Empty> EXPEDITE =
+  private static final RpcMethod<ExpediteRequest, Int64Value> EXPEDITE =
       RpcMethod.unary(
-          "Federation/Expedite", ExpediteRequest.getDefaultInstance(), Empty.getDefaultInstance());
+          "Federation/Expedite",
+          ExpediteRequest.getDefaultInstance(),
+          Int64Value.getDefaultInstance());
 
   private static final Logger logger = LoggerFactory.getLogger(StreamScheduler.class);
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
@@ -117,6 +120,11 @@ public final class StreamScheduler implements RecordListener {
 
   /** Tells the project's shard leader that a user waits for {@code peer} to apply {@code log}. */
   public void expedite(long projectId, String peer, LogState log) {
+    expedite(projectId, peer, log, _ -> {});
+  }
+
+  /** Also passes the listener, later, a number that changes while the stream makes progress. */
+  public void expedite(long projectId, String peer, LogState log, LongConsumer progressListener) {
     if (log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance()).getPendingRecords() == 0) {
       return;
     }
@@ -126,7 +134,7 @@ public final class StreamScheduler implements RecordListener {
             .setPeer(peer)
             .setPosition(log.getPosition())
             .build();
-    site.tasks().start("expedite a stream", () -> sendToLeader(request));
+    site.tasks().start("expedite a stream", () -> sendToLeader(request, progressListener));
   }
 
   public StallMonitor stalls() {
@@ -196,26 +204,28 @@ public final class StreamScheduler implements RecordListener {
         site.<VersionVector>readStale(key.projectId(), view -> view.log().getApplied()));
   }
 
-  private void sendToLeader(ExpediteRequest request) {
+  private void sendToLeader(ExpediteRequest request, LongConsumer progressListener) {
     SiteCluster cluster = site.cluster();
     ShardLocation shard = cluster.locate(request.getProjectId());
     if (cluster.isLeader(shard.shardId())) {
-      expediteAsLeader(request);
+      progressListener.accept(expediteAsLeader(request).getValue());
     } else if (shard.leader().isPresent()) {
-      cluster
-          .getChannel(shard.leader().get(), "federation")
-          .call(EXPEDITE, request, site.config().linkTimeout());
+      progressListener.accept(
+          cluster
+              .getChannel(shard.leader().get(), "federation")
+              .call(EXPEDITE, request, site.config().linkTimeout())
+              .getValue());
     }
   }
 
-  @CanIgnoreReturnValue
-  private Empty expediteAsLeader(ExpediteRequest request) {
+  private Int64Value expediteAsLeader(ExpediteRequest request) {
     int shardId = site.cluster().locate(request.getProjectId()).shardId();
     links
         .findTo(request.getPeer())
         .ifPresent(link ->
             wakeStream(link, shardId, request.getProjectId()).expedite(request.getPosition()));
-    return Empty.getDefaultInstance();
+    return Int64Value.of(
+        stalls.getProgress(request.getPeer()).getProgressCount(request.getProjectId()));
   }
 
   @CanIgnoreReturnValue

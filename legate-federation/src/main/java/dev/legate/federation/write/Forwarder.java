@@ -2,16 +2,13 @@ package dev.legate.federation.write;
 
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
-import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.ref.RefNames;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.CallResponse;
@@ -19,7 +16,6 @@ import dev.legate.federation.proto.ForwardResult;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.Payloads;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Sends a command to the site that owns what it writes, in one round trip. */
 final class Forwarder {
@@ -52,55 +48,28 @@ final class Forwarder {
       forwarded.setForwarding(Forwarding.newBuilder().setSite(site.name()));
     }
     OutgoingCall call = calls.openCall(peer, projectId);
-    List<String> subjects = listSubjects(command);
     for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
       CallResponse response =
           call.send(
-              calls.createRequest(peer, attempt, FORWARD, forwarded.build(), subjects),
+              calls.createRequest(peer, attempt, FORWARD, forwarded.build(), List.of()).toBuilder()
+                  // Objects that the first request lacked may be in the records that it overtook.
+                  .setOrderedByCommand(sendCount == 0)
+                  .build(),
               forwarded.getObjects().getFilesList());
       ForwardResult result = Messages.parse(ForwardResult.parser(), response.getBody());
       if (result.hasAccepted()) {
         call.awaitRecords(selectRecords(result.getAccepted(), response.getApplied()));
         return result.getAccepted();
       }
-      if (subjects.isEmpty()) {
+      if (sendCount > 0) {
         forwarded.setObjects(
             Payloads.addClosure(
                 site.getObjects(projectId), forwarded.getObjects(), result.getMissing()));
       }
-      // The missing objects may be in records that the request overtook.
-      subjects = List.of();
     }
     throw call.toFailure(
         new RefusedException(
             Code.UNAVAILABLE, "%s did not receive the objects; try again".formatted(peer)));
-  }
-
-  /** Returns nothing for a command whose effect depends on the whole project. */
-  private static List<String> listSubjects(Command command) {
-    if (command.hasGrantLease()) {
-      return List.of(command.getGrantLease().getScope());
-    }
-    if (command.hasLendLease()) {
-      return List.of(command.getLendLease().getScope());
-    }
-    if (command.hasPinLease()) {
-      return List.of(command.getPinLease().getScope());
-    }
-    if (command.getReview().getNumber() > 0 && !command.getReview().getEdit().hasTargetBranch()) {
-      return List.of(Scopes.ofReview(command.getReview().getNumber()));
-    }
-    List<RefUpdate> updates = command.getPush().getUpdatesList();
-    return updates.stream().anyMatch(update -> RefNames.isUpload(update.getName()))
-        ? List.of()
-        : updates.stream()
-            .flatMap(update ->
-                update.getReviewUpload().getCreate()
-                    ? Stream.of(
-                        update.getName(),
-                        RefNames.BRANCH_PREFIX + update.getReviewUpload().getTargetBranch())
-                    : Stream.of(update.getName()))
-            .toList();
   }
 
   /** Selects the command's own record, unless it wrote none or that record was delivered early. */

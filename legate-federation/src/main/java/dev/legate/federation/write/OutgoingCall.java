@@ -18,7 +18,6 @@ import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
-import dev.legate.federation.stream.StreamScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,30 +33,29 @@ final class OutgoingCall {
 
   private final LocalSite site;
   private final SiteTransport transport;
-  private final StreamScheduler streams;
-  private final EarlyDelivery earlyDelivery;
+  private final CallOrdering ordering;
   private final ProjectWatcher watcher;
   private final String callee;
   private final long projectId;
+  private final AtomicLong streamProgressCount = new AtomicLong();
 
   private BooleanSupplier connected = () -> false;
-  private Deadline progressDeadline;
+  private volatile Deadline progressDeadline;
   private long missingRecordCount = Long.MAX_VALUE;
   private long mostSentFileBytes;
+  private int earlyRecordCount;
   private boolean possiblyExecuted;
 
   OutgoingCall(
       LocalSite site,
       SiteTransport transport,
-      StreamScheduler streams,
-      EarlyDelivery earlyDelivery,
+      CallOrdering ordering,
       ProjectWatcher watcher,
       String callee,
       long projectId) {
     this.site = site;
     this.transport = transport;
-    this.streams = streams;
-    this.earlyDelivery = earlyDelivery;
+    this.ordering = ordering;
     this.watcher = watcher;
     this.callee = callee;
     this.projectId = projectId;
@@ -107,19 +105,23 @@ final class OutgoingCall {
       throw new RefusedException(
           Code.STREAM_FAULT, "the project's replication is stopped: " + log.getStreamFault());
     }
-    VersionVector required =
-        earlyDelivery.deliverAhead(
-            projectId, site.topology().getNextHop(callee), log, request.getSubjectsList());
-    CallRequest orderedRequest = request.toBuilder().setAfter(required).build();
-    recordProgress();
+    CallRequest orderedRequest = orderRequest(request.toBuilder(), log);
     while (!progressDeadline.isExpired()) {
       Route route = transport.openRoute(callee, projectId);
       connected = route.link()::isConnected;
-      if (required.equals(log.getApplied())) {
-        streams.expedite(projectId, route.link().peer(), log);
+      if (orderedRequest.getAfter().equals(log.getApplied())) {
+        ordering.expedite(projectId, route.link().peer(), log, this::observeStreamProgress);
       }
       if (trySendFiles(route, files)) {
         Optional<CallResponse> response = trySendRequest(route, orderedRequest);
+        if (response.filter(CallResponse::hasUncoveredReads).isPresent()) {
+          orderedRequest =
+              orderRequest(
+                  orderedRequest.toBuilder()
+                      .mergeCoveredReads(response.orElseThrow().getUncoveredReads()),
+                  log);
+          continue;
+        }
         if (response.isPresent()) {
           return response.get();
         }
@@ -130,6 +132,30 @@ final class OutgoingCall {
         Code.UNAVAILABLE,
         "the request to %s made no progress for %d s"
             .formatted(callee, site.config().progressTimeout().toSeconds()));
+  }
+
+  private CallRequest orderRequest(CallRequest.Builder request, LogState log) {
+    Optional<EarlyDelivery.Result> early =
+        ordering.tryOvertake(projectId, site.topology().getNextHop(callee), log, request.build());
+    recordProgress();
+    boolean extended = request.hasCoveredReads();
+    request.clearCoveredReads();
+    if (early.isEmpty()) {
+      return request.setAfter(log.getApplied()).build();
+    }
+    // Keys of new numbers and IDs differ in each trace, so the check ends when it adds no record.
+    if (!extended || early.get().recordCount() > earlyRecordCount) {
+      request.getCoveredReadsBuilder().addAllHashes(early.get().readKeys());
+    }
+    earlyRecordCount = early.get().recordCount();
+    return request.setAfter(early.get().after()).build();
+  }
+
+  /** One large file, such as an LFS object, can take longer than the progress timeout. */
+  private void observeStreamProgress(long progressCount) {
+    if (streamProgressCount.getAndSet(progressCount) < progressCount) {
+      recordProgress();
+    }
   }
 
   private boolean trySendFiles(Route route, List<StoredFile> files) {

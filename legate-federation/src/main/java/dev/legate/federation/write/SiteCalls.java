@@ -11,7 +11,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.MethodTable;
@@ -19,11 +18,12 @@ import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
+import dev.legate.federation.proto.ReadKeys;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
-import dev.legate.federation.stream.StreamScheduler;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Calls between sites that are ordered with a project's streams: the callee first applies what the
@@ -43,21 +43,15 @@ public final class SiteCalls {
 
   private final LocalSite site;
   private final SiteTransport transport;
-  private final StreamScheduler streams;
-  private final EarlyDelivery earlyDelivery;
+  private final CallOrdering ordering;
   private final ProjectWatcher watcher;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
-      LocalSite site,
-      SiteTransport transport,
-      StreamScheduler streams,
-      EarlyDelivery earlyDelivery,
-      ProjectWatcher watcher) {
+      LocalSite site, SiteTransport transport, CallOrdering ordering, ProjectWatcher watcher) {
     this.site = site;
     this.transport = transport;
-    this.streams = streams;
-    this.earlyDelivery = earlyDelivery;
+    this.ordering = ordering;
     this.watcher = watcher;
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
@@ -117,7 +111,7 @@ public final class SiteCalls {
   }
 
   OutgoingCall openCall(String callee, long projectId) {
-    return new OutgoingCall(site, transport, streams, earlyDelivery, watcher, callee, projectId);
+    return new OutgoingCall(site, transport, ordering, watcher, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -144,6 +138,10 @@ public final class SiteCalls {
           .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
           .build();
     }
+    Optional<ReadKeys> uncovered = ordering.findUncoveredReads(projectId, request);
+    if (uncovered.isPresent()) {
+      return CallResponse.newBuilder().setUncoveredReads(uncovered.get()).build();
+    }
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
       response.setBody(
@@ -153,12 +151,13 @@ public final class SiteCalls {
     }
     try {
       LogState log = site.read(projectId, view -> view.log().state());
-      VersionVector required =
-          earlyDelivery.deliverAhead(projectId, sender, log, request.getSubjectsList());
-      if (required.equals(log.getApplied())) {
-        streams.expedite(projectId, sender, log);
+      Optional<EarlyDelivery.Result> early = ordering.tryOvertake(projectId, sender, log, request);
+      if (early.isEmpty()) {
+        ordering.expedite(projectId, sender, log, _ -> {});
       }
-      return response.setApplied(required).build();
+      return response
+          .setApplied(early.map(EarlyDelivery.Result::after).orElse(log.getApplied()))
+          .build();
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }

@@ -8,12 +8,24 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.review.MissedStatuses;
 import dev.legate.server.http.Json;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Renders the records of one log as entries of the audit log. */
 record AuditEntries(CatalogView catalog, ProjectView project) {
+  static List<String> listFlags(ProjectRecord record, List<Revocation> missed) {
+    return Stream.concat(
+            missed.stream().map(Revocation::getReason),
+            record.getChangesList().stream()
+                .filter(MissedStatuses::isFlag)
+                .map(_ -> "status_missed"))
+        .distinct()
+        .toList();
+  }
+
   /** Renders {@code changes}, which are all or some of those in {@code record}. */
   ObjectNode renderEntry(ProjectRecord record, List<Change> changes, List<Revocation> missed) {
     ObjectNode entry =
@@ -26,7 +38,7 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
     changes.stream()
         .flatMap(new AuditEvents(catalog)::describeChange)
         .forEach(entry.putArray("events")::add);
-    missed.stream().map(Revocation::getReason).distinct().forEach(entry.putArray("flags")::add);
+    listFlags(record, missed).forEach(entry.putArray("flags")::add);
     return entry;
   }
 }

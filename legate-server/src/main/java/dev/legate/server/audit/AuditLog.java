@@ -135,7 +135,8 @@ public final class AuditLog {
 
     private Optional<ObjectNode> renderOwnRecord(ProjectRecord record) {
       return Optional.of(revokedWrites.listMissedRevocations(record))
-          .filter(missed -> !query.flaggedOnly() || !missed.isEmpty())
+          .filter(
+              missed -> !query.flaggedOnly() || !AuditEntries.listFlags(record, missed).isEmpty())
           .map(missed -> ownEntries.renderEntry(record, record.getChangesList(), missed));
     }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +123,7 @@ final class RevocationChecker {
     RevokedWrites revokedWrites = new RevokedWrites(catalog, projectId);
     List<FlaggedWrite> writes = new ArrayList<>();
     AtomicLong position = new AtomicLong(start);
+    AtomicInteger revokedCount = new AtomicInteger();
     project
         .log()
         .scan(
@@ -132,7 +134,11 @@ final class RevocationChecker {
                   () -> {
                     List<Revocation> missed = revokedWrites.listMissedRevocations(logged.record());
                     if (!missed.isEmpty()) {
-                      writes.add(reportWrite(catalog, project, logged.record(), missed));
+                      logRevokedWrite(catalog, logged.record(), missed.getFirst());
+                      revokedCount.incrementAndGet();
+                    }
+                    if (!AuditEntries.listFlags(logged.record(), missed).isEmpty()) {
+                      writes.add(describeWrite(catalog, project, logged.record(), missed));
                     }
                   });
               position.set(logged.position());
@@ -141,20 +147,24 @@ final class RevocationChecker {
             });
     if (!writes.isEmpty() || position.get() >= storedPosition + RECORDS_PER_BATCH) {
       index.appendWrites(projectId, storedPosition, position.get(), writes);
-      flaggedCount.increment(writes.size());
+      flaggedCount.increment(revokedCount.get());
     }
     checkedPositions.put(projectId, position.get());
     return position.get() >= log.getPosition();
   }
 
-  private static FlaggedWrite reportWrite(
-      CatalogView catalog, ProjectView project, ProjectRecord record, List<Revocation> missed) {
+  private static void logRevokedWrite(
+      CatalogView catalog, ProjectRecord record, Revocation missed) {
     logger.warn(
         "Write after revocation: project={}, user={}, site={}, reason={}",
-        CatalogNames.formatFullName(catalog.requireProject(project.projectId())),
+        CatalogNames.formatFullName(catalog.requireProject(record.getProjectId())),
         record.getActor().getLogin(),
         record.getOrigin(),
-        missed.getFirst().getReason());
+        missed.getReason());
+  }
+
+  private static FlaggedWrite describeWrite(
+      CatalogView catalog, ProjectView project, ProjectRecord record, List<Revocation> missed) {
     List<Change> changes = record.getChangesList().stream().limit(MAX_CHANGES_PER_WRITE).toList();
     ObjectNode entry = new AuditEntries(catalog, project).renderEntry(record, changes, missed);
     return FlaggedWrite.newBuilder()

@@ -104,6 +104,8 @@ public final class MergeExecutor {
 
     CommandResult run() {
       try {
+        new StatusCollector(store, federation)
+            .receiveStatuses(projectId, request.getNumber(), callerSite);
         return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
       } catch (RuntimeException e) {
         returnLease();

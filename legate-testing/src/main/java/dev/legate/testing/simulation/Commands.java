@@ -3,6 +3,7 @@ package dev.legate.testing.simulation;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.Forwarding;
@@ -96,6 +97,13 @@ final class Commands {
   static Command.Builder createReserve(String site, int count) {
     return Command.newBuilder()
         .setReserveNumbers(ReserveNumbers.newBuilder().setSite(site).setCount(count));
+  }
+
+  static Command.Builder createEarlyDelivery(String sender, ApplyEarly early, long timeMillis) {
+    return Command.newBuilder()
+        .setApplyEarly(early)
+        .setTimeMillis(timeMillis)
+        .setForwarding(Forwarding.newBuilder().setSite(sender));
   }
 
   static Forwarding createForwarding(String site, HandoffPolicy.Mode mode) {

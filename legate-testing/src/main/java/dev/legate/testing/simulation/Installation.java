@@ -2,6 +2,7 @@ package dev.legate.testing.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
+import dev.legate.core.ReadSets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
@@ -10,7 +11,6 @@ import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.RecordPart;
@@ -181,7 +181,9 @@ final class Installation {
     ApplyEarly.Builder early =
         ApplyEarly.newBuilder()
             .setAfter(sender.view().log().getOutbox(receiver.name()).getAcknowledged());
-    Dependencies.select(sender.view(), receiver.name(), List.of(subject))
+    ReadSets.traceSubjects(sender.view(), List.of(subject))
+        .flatMap(reads ->
+            Dependencies.select(sender.view(), receiver.name(), reads, /* requestId= */ ""))
         .orElse(List.of())
         .forEach(logged -> early.addEncodedRecords(logged.encoded()));
     return early.build();
@@ -194,12 +196,7 @@ final class Installation {
     return !receiver.isRecovering()
         && !sender.isRecovering()
         && !isRetired(receiver)
-        && !execute(
-                receiver,
-                Command.newBuilder()
-                    .setApplyEarly(early)
-                    .setTimeMillis(timeMillis)
-                    .setForwarding(Forwarding.newBuilder().setSite(sender.name())))
+        && !execute(receiver, Commands.createEarlyDelivery(sender.name(), early, timeMillis))
             .records()
             .isEmpty();
   }

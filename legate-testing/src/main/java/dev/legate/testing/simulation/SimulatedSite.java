@@ -71,20 +71,28 @@ final class SimulatedSite {
 
   Outcome apply(Command.Builder command) {
     WriteBuffer buffer = new WriteBuffer(store);
-    Outcome outcome =
-        stateMachine.apply(
-            buffer,
-            command
-                .setProjectId(PROJECT_ID)
-                .setFormatVersion(FormatVersion.CURRENT)
-                .setIncarnation(incarnation)
-                .build());
+    Outcome outcome = evaluate(buffer, command);
     if (storeShared && !buffer.isEmpty()) {
       store = store.copy();
       storeShared = false;
     }
     buffer.writeTo(store);
     return outcome;
+  }
+
+  /** Evaluates {@code command} without effect. */
+  boolean accepts(Command.Builder command) {
+    return !evaluate(new WriteBuffer(store), command).records().isEmpty();
+  }
+
+  private Outcome evaluate(WriteBuffer buffer, Command.Builder command) {
+    return stateMachine.apply(
+        buffer,
+        command
+            .setProjectId(PROJECT_ID)
+            .setFormatVersion(FormatVersion.CURRENT)
+            .setIncarnation(incarnation)
+            .build());
   }
 
   void createBackup() {

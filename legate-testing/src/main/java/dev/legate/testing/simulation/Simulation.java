@@ -30,6 +30,7 @@ public final class Simulation {
   }
 
   private static final int STEP_COUNT = 1000;
+  private static final int STEPS_PER_OVERTAKING_CHECK = 50;
 
   /** One step is one millisecond. Requests end long before their IDs are trimmed. */
   private static final int REQUEST_TIMEOUT_MILLIS = 100;
@@ -42,6 +43,7 @@ public final class Simulation {
   private final Installation installation;
   private final SimulatedNetwork network;
   private final Workload workload;
+  private final OvertakingCheck overtaking;
   private final HandoffPolicy.Mode handoffMode;
   private final double earlyProbability;
 
@@ -56,6 +58,7 @@ public final class Simulation {
     // Consecutive seeds would otherwise start with nearly equal draws.
     random = new Random(new SplittableRandom(seed).nextLong());
     workload = new Workload(random);
+    overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
     disaster = workload.choose(List.of(Disaster.values()));
     handoffMode =
@@ -86,6 +89,9 @@ public final class Simulation {
 
   private void runSteps() {
     for (timeMillis = 1; timeMillis <= STEP_COUNT; timeMillis++) {
+      if (timeMillis % STEPS_PER_OVERTAKING_CHECK == 0) {
+        overtaking.checkRandomCommand(installation, timeMillis);
+      }
       long recordCount = installation.recordCount();
       runStep();
       if (installation.recordCount() != recordCount) {

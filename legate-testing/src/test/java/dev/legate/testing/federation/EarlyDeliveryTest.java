@@ -22,7 +22,7 @@ class EarlyDeliveryTest {
   private final TestCluster cluster = TestCluster.shared();
   private final TestUser lena = cluster.createUser("lena");
   private final TestUser asha = cluster.createUser("asha");
-  private final TestProject project = cluster.createProjectWithMain(lena, asha);
+  private final TestProject project = cluster.createProject(lena, asha);
 
   @TempDir Path directory;
   @AutoClose private WebhookReceiver receiver;
@@ -37,7 +37,8 @@ class EarlyDeliveryTest {
     StockGit frankfurt =
         StockGit.init(directory.resolve("lena"), cluster.primary().remoteUrl(lena, project));
     frankfurt.commitFile("README.md", "Hello", "Start");
-    frankfurt.run("push", "origin", "main", "main:frankfurt/shared");
+    frankfurt.run("push", "origin", "main");
+    frankfurt.run("push", "origin", "main:frankfurt/shared");
     cluster.awaitConvergence();
     StockGit bangalore =
         StockGit.clone(directory.resolve("asha"), cluster.replica().remoteUrl(asha, project));

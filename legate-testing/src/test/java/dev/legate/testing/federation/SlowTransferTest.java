@@ -8,6 +8,7 @@ import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
@@ -16,17 +17,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SlowTransferTest {
   private static final int PACK_BYTES = 16 << 20;
 
   @Test
-  void forwardOutlastsTheProgressTimeoutWhileItsPackAdvances() {
+  void forwardOutlastsTheProgressTimeoutWhileItsPackOrLfsObjectAdvances(@TempDir Path directory) {
     try (TestCluster cluster =
         TestCluster.builder()
             .nodesPerSite(1)
@@ -40,6 +43,21 @@ class SlowTransferTest {
       branch.tryPush(cluster.replica(), PACK_BYTES).requireAcknowledged();
 
       cluster.sites().forEach(branch::verifyContent);
+
+      // Too large to overtake, so the push waits twelve seconds for the object's stream.
+      cluster.setBandwidth(24_000_000);
+      StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, branch.project()));
+      git.run("lfs", "install", "--local");
+      git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+      git.commitFile("model.bin", new byte[36_000_000], "Add a model");
+      git.run("push", "origin", "HEAD:refs/tags/v1");
+      git.run(
+          "-c",
+          "lfs.storage=refetched",
+          "lfs",
+          "fetch",
+          cluster.primary().remoteUrl(user, branch.project()),
+          "HEAD");
     }
   }
 

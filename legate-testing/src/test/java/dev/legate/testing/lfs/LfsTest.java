@@ -71,6 +71,23 @@ class LfsTest {
     verifyCheckout(primary, branch);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"refs/tags/v1", "refs/heads/main"})
+  void forwardedPushReachesThePrimaryAfterItsObject(String ref) {
+    StockGit git = initialize("work", site.remoteUrl(user, project));
+    git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    // Large enough to count as a backlog, which a forwarded push overtakes.
+    byte[] largeContent = new byte[9 << 20];
+    git.commitFile("model.bin", largeContent, "Add a model");
+    StockGit primary = initialize("primary", cluster.primary().remoteUrl(user, project));
+    cluster.setBandwidth(20_000_000);
+
+    git.run("push", "origin", "HEAD:" + ref);
+    primary.run("pull", "origin", ref);
+
+    assertThat(primary.directory().resolve("model.bin")).hasSize(largeContent.length);
+  }
+
   @Test
   void refusesContentThatDoesNotMatchItsPointer() {
     RestClient api = site.api(user);

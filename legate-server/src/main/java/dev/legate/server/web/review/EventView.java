@@ -46,6 +46,12 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
                   "canceled merge when ready" + (event.getDetail().isEmpty() ? "" : ":"));
           case SOURCE_DELETED -> new Mark("branch", "neutral", "deleted the branch");
           case RESCUED -> new Mark("warning", "warning", "has work from a retired site:");
+          case STATUS_MISSED ->
+              new Mark(
+                  "warning",
+                  "danger",
+                  "found that the merge missed a failure at %s of the required status"
+                      .formatted(event.getStamp().getSite()));
           case UNRECOGNIZED -> new Mark("edit", "neutral", "updated this review");
         };
     boolean merged = event.getKind() == ReviewEvent.Kind.MERGED;

@@ -1,0 +1,106 @@
+package dev.legate.core.kv;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import dev.legate.core.proto.Footprint;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Records which keys of the shared tables one command reads and writes, as 32-bit hashes.
+ *
+ * <p>A read adds the hash of the prefix that encloses its range, and a write those of all prefixes
+ * of its key. So a read and a write that overlap always share a hash. Others rarely do, which only
+ * adds a needless dependency.
+ */
+public final class KeyTracker {
+  /** Bounds the memory of a command and the size of its record. */
+  private static final int MAX_HASH_COUNT = 100_000;
+
+  private final Set<Integer> read = new HashSet<>();
+  private final Set<Integer> verified = new HashSet<>();
+  private final Set<Integer> written = new HashSet<>();
+  private boolean applying;
+
+  KeyTracker() {}
+
+  /** Runs the application of a change. Every receiver repeats its reads, and checks the values. */
+  public void runApplication(Runnable application) {
+    applying = true;
+    try {
+      application.run();
+    } finally {
+      applying = false;
+    }
+  }
+
+  /** Adds a read of the keys from {@code firstKey} through those under {@code lastPrefix}. */
+  public void addRead(Table<?> table, Key firstKey, Key lastPrefix) {
+    if (!isTracked(table)) {
+      return;
+    }
+    byte[] bytes = lastPrefix.getEncoded();
+    int mismatch = Arrays.mismatch(firstKey.getEncoded(), bytes);
+    int length = mismatch < 0 ? bytes.length : mismatch;
+    while (!lastPrefix.hasBoundaryAt(length)) {
+      length--;
+    }
+    int hash = hashPrefix(table, bytes, length);
+    if (!applying) {
+      read.add(hash);
+    }
+    if (applying || table.holdsPermissions()) {
+      verified.add(hash);
+    }
+  }
+
+  public void addWrite(Table<?> table, Key key) {
+    if (!isTracked(table)) {
+      return;
+    }
+    byte[] bytes = key.getEncoded();
+    for (int length = 0; length <= bytes.length; length++) {
+      if (key.hasBoundaryAt(length)) {
+        written.add(hashPrefix(table, bytes, length));
+      }
+    }
+    // Keeps two writes of one key in order.
+    verified.add(hashPrefix(table, bytes, bytes.length));
+  }
+
+  /** Returns the reads that decided the command's result, unless there were too many. */
+  public Optional<Set<Integer>> getReads() {
+    return isOverflowed() ? Optional.empty() : Optional.of(Set.copyOf(read));
+  }
+
+  /** Returns the accesses except those to the one row of {@code excluded}, unless too many. */
+  public Optional<Footprint.Builder> toFootprint(Table<?> excluded) {
+    if (isOverflowed()) {
+      return Optional.empty();
+    }
+    int excludedHash = hashPrefix(excluded, Key.EMPTY.getEncoded(), 0);
+    Function<Set<Integer>, List<Integer>> toList =
+        hashes -> hashes.stream().filter(hash -> hash != excludedHash).sorted().toList();
+    return Optional.of(
+        Footprint.newBuilder()
+            .addAllWritten(toList.apply(written))
+            .addAllVerified(toList.apply(verified))
+            .addAllRead(toList.apply(Sets.difference(read, verified))));
+  }
+
+  private boolean isTracked(Table<?> table) {
+    return table.id() < Table.FIRST_LOCAL_ID && !isOverflowed();
+  }
+
+  private boolean isOverflowed() {
+    return read.size() + verified.size() + written.size() > MAX_HASH_COUNT;
+  }
+
+  private static int hashPrefix(Table<?> table, byte[] key, int length) {
+    return Hashing.murmur3_32_fixed().hashBytes(key, 0, length).asInt() + table.id();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.legate.federation.write;
+
+import com.google.common.collect.Sets;
+import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ReadSets;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.federation.proto.CallRequest;
+import dev.legate.federation.proto.ReadKeys;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.stream.EarlyDelivery;
+import dev.legate.federation.stream.StreamScheduler;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * Decides which records must precede a call or its reply, and speeds them up. These are all of the
+ * sender's records, or behind a backlog only those that write what the call reads.
+ */
+public final class CallOrdering {
+  private final LocalSite site;
+  private final StreamScheduler streams;
+  private final EarlyDelivery earlyDelivery;
+
+  public CallOrdering(LocalSite site, StreamScheduler streams, EarlyDelivery earlyDelivery) {
+    this.site = site;
+    this.streams = streams;
+    this.earlyDelivery = earlyDelivery;
+  }
+
+  /** Returns empty if {@code peer} must apply all of {@code log}; see {@link #expedite}. */
+  Optional<EarlyDelivery.Result> tryOvertake(
+      long projectId, String peer, LogState log, CallRequest request) {
+    OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
+    if (!site.config().orderPerRef() || !earlyDelivery.hasBacklog(projectId, outbox)) {
+      return Optional.empty();
+    }
+    return site.read(
+        projectId,
+        view ->
+            traceReads(view, request)
+                .map(reads -> Sets.union(reads, getCoveredReads(request)))
+                .flatMap(reads ->
+                    earlyDelivery.deliverAhead(
+                        view,
+                        peer,
+                        reads,
+                        findCommand(request).map(Command::getRequestId).orElse(""))));
+  }
+
+  /** See {@link StreamScheduler#expedite}. */
+  void expedite(long projectId, String peer, LogState log, LongConsumer progressListener) {
+    streams.expedite(projectId, peer, log, progressListener);
+  }
+
+  /** The caller traced the call on its own state, and this site's may lead to other keys. */
+  Optional<ReadKeys> findUncoveredReads(long projectId, CallRequest request) {
+    if (!request.hasCoveredReads()) {
+      return Optional.empty();
+    }
+    return site.read(projectId, view -> traceReads(view, request))
+        .map(reads -> Sets.difference(reads, getCoveredReads(request)))
+        .filter(uncovered -> !uncovered.isEmpty())
+        .map(uncovered -> ReadKeys.newBuilder().addAllHashes(uncovered).build());
+  }
+
+  private static Set<Integer> getCoveredReads(CallRequest request) {
+    return Set.copyOf(request.getCoveredReads().getHashesList());
+  }
+
+  private static Optional<Set<Integer>> traceReads(ProjectView view, CallRequest request) {
+    return findCommand(request)
+        .map(command -> ReadSets.traceCommand(view, command))
+        .orElseGet(() -> ReadSets.traceSubjects(view, request.getSubjectsList()));
+  }
+
+  private static Optional<Command> findCommand(CallRequest request) {
+    return request.getOrderedByCommand()
+        ? Optional.of(Messages.parse(Command.parser(), request.getBody()))
+        : Optional.empty();
+  }
+}

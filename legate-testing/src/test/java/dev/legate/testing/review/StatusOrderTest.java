@@ -1,0 +1,94 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StatusOrderTest {
+  private final ReviewFixture fixture;
+  private final TestCluster cluster;
+
+  StatusOrderTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    cluster = fixture.cluster;
+    fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"frankfurt", "bangalore"})
+  void mergeReceivesFailureFromBehindBacklog(String owner) {
+    int number = openPassingReview(cluster.site(owner));
+    cluster.cutLinkAndAwaitDetection();
+    new TrackedBranch(fixture.asha, fixture.project, "bangalore/large")
+        .tryPush(fixture.replica, 12 << 20)
+        .requireAcknowledged();
+    reportStatus("failure");
+    cluster.setBandwidth(4_000_000);
+    cluster.healLink();
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            fixture.primary.nodes().stream()
+                .allMatch(node -> cluster.sumMetric(node, "legate_link_connected") == 1));
+
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "ci reports failure");
+  }
+
+  @Test
+  void mergeDuringCutIsFlaggedAfterwards() {
+    int number = openPassingReview(fixture.primary);
+    cluster.cutLinkAndAwaitDetection();
+    reportStatus("failure");
+
+    fixture.tryMerge(fixture.primary, number, Map.of()).requireSuccess();
+    cluster.healLink();
+
+    RestClient api = fixture.primary.api(fixture.asha);
+    JsonNode entries =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () -> api.get(fixture.project.legateApiPath("/audit-log?flagged=true")),
+                list -> !list.isEmpty());
+    assertThat(entries.at("/0/flags/0").asText()).isEqualTo("status_missed");
+    assertThat(entries.at("/0/events/0/number").asInt()).isEqualTo(number);
+    assertThat(
+            WebSession.signIn(fixture.primary.url(), fixture.asha.token())
+                .get("/" + fixture.project.fullName() + "/pull/" + number)
+                .body())
+        .contains("the merge missed a failure at bangalore");
+  }
+
+  private int openPassingReview(TestSite owner) {
+    int number = fixture.openReview(owner, "login", "a.txt", "a\n");
+    fixture.approveReview(owner, fixture.ben, number);
+    cluster.awaitConvergence();
+    reportStatus("success");
+    cluster.awaitConvergence();
+    return number;
+  }
+
+  private void reportStatus(String state) {
+    fixture
+        .replica
+        .api(fixture.chen)
+        .post(
+            fixture.project.apiPath("/statuses/" + fixture.git.resolveRevision("HEAD")),
+            Map.of("context", "ci", "state", state));
+  }
+}
