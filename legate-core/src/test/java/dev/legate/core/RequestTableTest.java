@@ -135,7 +135,7 @@ class RequestTableTest extends TwoSiteFixture {
             PushPart.newBuilder()
                 .setContentId("content")
                 .setGeneration(
-                    TruncatedGeneration.newBuilder().setResidue(generation).setModulus(6))
+                    TruncatedGeneration.newBuilder().setResidue(generation).setModulus(4))
                 .addAllUpdateIndexes(List.of(updateIndexes)));
   }
 

@@ -136,8 +136,11 @@ public final class RemoteAttempts {
 
   private void cancelAttempt(Command request, Attempt attempt) {
     try {
-      calls.call(
-          attempt.getCallee(), request.getProjectId(), CANCEL, StringValue.of(attempt.getId()));
+      // A retired site cannot answer, and its late records are only rescued.
+      if (!site.topology().listRetiredSites().contains(attempt.getCallee())) {
+        calls.call(
+            attempt.getCallee(), request.getProjectId(), CANCEL, StringValue.of(attempt.getId()));
+      }
       endAttempt(request, attempt);
     } catch (RefusedException e) {
       throw createUnknownOutcome(e.getRefusal());

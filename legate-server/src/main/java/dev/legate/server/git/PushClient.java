@@ -28,15 +28,13 @@ public enum PushClient {
   OLD_GIT(2),
 
   /** Git over HTTP. Its libcurl silently repeats a request whose connection breaks. */
-  GIT(6);
+  GIT(4);
 
   static final String REPORT_STATUS_V2 = "report-status-v2";
 
-  /** Omits the two subsets that simple clients with Git's user agent send unconditionally. */
+  /** A client that has Git's user agent but does not request one of these sets is not Git. */
   private static final List<List<String>> CAPABILITIES_BY_RESIDUE =
       List.of(
-          List.of(PacketLines.OBJECT_FORMAT, PacketLines.AGENT),
-          List.of(PacketLines.OBJECT_FORMAT),
           List.of(REPORT_STATUS_V2, PacketLines.OBJECT_FORMAT, PacketLines.AGENT),
           List.of(REPORT_STATUS_V2, PacketLines.OBJECT_FORMAT),
           List.of(REPORT_STATUS_V2, PacketLines.AGENT),

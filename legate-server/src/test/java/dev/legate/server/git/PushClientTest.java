@@ -36,7 +36,7 @@ class PushClientTest {
 
       assertThat(PushClient.GIT.decodeGeneration(echoed))
           .map(TruncatedGeneration::getResidue)
-          .contains(generation % 6);
+          .contains(generation % 4);
       assertThat(PushClient.OLD_GIT.decodeGeneration(echoedByOldGit))
           .map(TruncatedGeneration::getResidue)
           .contains(generation % 2);

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** One run of {@code git push}: an advertisement, and then any number of copies of the request. */
 final class SimulatedPush {
-  private static final int GENERATION_MODULUS = 6;
+  private static final int GENERATION_MODULUS = 4;
 
   private final SimulatedSite site;
   private final long generation;

@@ -133,7 +133,7 @@ class ProxiedPushTest {
         "!f() { echo username=%s; echo password=%s; }; f".formatted(user.login(), user.token()));
     git.run("remote", "set-url", "origin", node.url() + "/" + project.fullName());
 
-    for (int i = 0; i < 7; i++) {
+    for (int i = 0; i < 5; i++) {
       assertThat(git.tryRun("push", "origin", "main:frankfurt/topic/nested").stderr())
           .contains("remote rejected");
       git.run("push", "origin", ":frankfurt/topic");

@@ -1,0 +1,57 @@
+# One request table
+
+## The problem
+
+Five mechanisms besides the Raft sessions handled repeats: an index of request IDs, string keys for site-local writes, string keys
+for unanswered and superseded attempts, a last refused push for each user, and a search of the ref's history. The faults lay between them:
+
+- The history search ran only if `X-First-Request` was 1. HAProxy 2.8 negotiates HTTP/2, where the example always set 0, so Git's
+  repeat recreated a deleted branch.
+- Any advertisement by the user readmitted a refused push, and with it a delayed copy.
+- Unanswered attempts were cleared by request ID but checked by content, so one lost reply made refusals unknown for 30 days.
+- A repeated upload added its commit as a new revision on top of a colleague's.
+
+## Telling a copy from a new push
+
+A delayed copy and a second run of the same command are the same bytes. No rule on the server can accept one and refuse the other,
+unless the advertisement gives Git something that it sends back.
+
+| Option | Result |
+|---|---|
+| A header from the proxy | It marks Git's repeat, but not the delayed first copy, and each proxy gets it wrong in its own way. |
+| Readmit the content after the user's next advertisement | Wrong whenever the user keeps pushing while a node is frozen. |
+| Refuse equal content for some minutes | A user could not push again after a cut, or recreate a branch. |
+| A cookie, `session-id`, or the nonce of `push-cert` | Git sends them only if the user configures it. |
+| Redirect every advertisement to a URL with a nonce | Exact, but each push prints a warning and takes one more round trip. |
+| Redirect only while an equal push is possible | Built, and wrong; see below. |
+| Encode a counter in the optional capabilities that Git echoes | Chosen. It costs nothing, but has only two bits. |
+
+The conditional redirect passed every test with credentials in the URL, and failed the one with a credential helper. Git adopts a
+redirected URL only from its first request, which is anonymous, so the server cannot yet know whether that user needs one.
+
+The counter is the user's generation in the project, and advances only when an equal push becomes possible. The bits are
+`agent` and `object-format`. `report-status-v2` would be a third, but redirected pushes need it in every advertisement.
+
+An equal push is possible after a refusal, or once the ref is back at the push's old ID. To notice the second without a scan, each
+push leaves a row under (ref, old ID), and each ref change looks up (ref, new ID). An upload has no old ID, so it leaves the row
+under its reviews.
+
+Rows hold until a command deletes them, in the order of expiry. Comparing expiry times with a clock would let two nodes disagree,
+and a new push could then be acknowledged as a copy without taking effect.
+
+## One attempt at a time
+
+A repeat used to name the attempts that it superseded, and the owner evaluated it in the same call. That saved a round trip after a
+lost reply, but only a forward to the same site could clear an attempt, and two copies of a push, which have different request
+IDs, could both apply at the owner around a revert. A repeat now cancels the one outstanding attempt, receives the callee's records,
+and starts again at its own site. The commit that applies a record ends its attempt, which saves every forwarded push a commit.
+
+## One key at two sites
+
+Two sites in a cut cannot know each other's keys. Hiding one of two acknowledged comments afterwards would invalidate an ID that a
+client holds, and its replies. A key therefore holds for one site.
+
+## The HAProxy example
+
+`HaproxyTest` runs the shipped file. With HAProxy 3.4.0 it answered every request with 503: since 3.3, HAProxy sends the request's `Host` as
+SNI and verifies the node's certificate against that. The example now sets `no-sni-auto`, and passes with 2.6.12 and 3.4.0.
