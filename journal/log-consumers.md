@@ -46,3 +46,6 @@ because a replica learns of a revocation only after it has applied the write.
 Rebuilding events held 10,000 records of each stream, which is 600 MB of the largest comments. It now holds 6 MiB of each. Ordering
 review changes by logical time, in place of one chain for each review, lets it read timelines and comments as streams. Search
 loaded up to 1,000 reviews from each remote shard for a page of 25; it now loads only the page.
+
+One run checked this on four nodes with 320 MiB of heap each and a retention of 2 s. While the receiver was down, one review got
+7,800 comments of 60,000 characters. All events then arrived in order, 6,800 of them rebuilt, and every node answered a search.

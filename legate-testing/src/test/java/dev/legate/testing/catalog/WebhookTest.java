@@ -30,10 +30,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.RepositoryBuilder;
+import org.eclipse.jgit.lib.TreeFormatter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.kohsuke.github.GHEventPayload;
 
 class WebhookTest {
@@ -336,6 +345,41 @@ class WebhookTest {
     List<Received> deliveries = receiver.awaitDeliveries(200, 1);
     assertThat(listHeads(deliveries)).containsExactly(commitId);
     assertThat(deliveries.getFirst().body()).contains("\"truncated\":true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Constants.OBJ_BLOB, Constants.OBJ_TREE})
+  void reportsReviewOfCommitThatExpandsToATrillionPaths(int leafType) throws IOException {
+    createHook(replica, receiver, "*");
+    ObjectId id;
+    try (Repository repository =
+            new RepositoryBuilder().setWorkTree(git.directory().toFile()).build();
+        ObjectInserter inserter = repository.newObjectInserter()) {
+      id = inserter.insert(leafType, new byte[0]);
+      for (int depth = 0; depth < 40; depth++) {
+        FileMode mode =
+            depth == 0 && leafType == Constants.OBJ_BLOB ? FileMode.REGULAR_FILE : FileMode.TREE;
+        TreeFormatter tree = new TreeFormatter();
+        tree.append("a", mode, id);
+        tree.append("b", mode, id);
+        id = inserter.insert(tree);
+      }
+    }
+    String commitId =
+        git.run("commit-tree", "-p", "HEAD", "-m", "Nest", id.name()).stdout().strip();
+
+    git.run("push", "-o", "review.create", "origin", commitId + ":refs/heads/bangalore/nested");
+
+    List<Received> deliveries = receiver.awaitDeliveries(200, 3);
+    assertThat(deliveries.get(1).body()).contains(commitId, "\"truncated\":true");
+    assertThat(
+            deliveries
+                .get(2)
+                .parseAs(GHEventPayload.PullRequest.class)
+                .getPullRequest()
+                .getHead()
+                .getSha())
+        .isEqualTo(commitId);
   }
 
   @Test
