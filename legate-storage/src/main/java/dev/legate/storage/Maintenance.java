@@ -115,6 +115,13 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  /** Deletes the files of a project that has moved away, without waiting for the next scrub. */
+  void scheduleCleanup(ProjectObjects project) {
+    Instant cutoff = Instant.now();
+    executor.execute(
+        () -> tryRun("cleanup of " + project, () -> FileCleanup.deleteOrphans(project, cutoff)));
+  }
+
   void scheduleRepair(ProjectObjects project) {
     damagedProjects.add(project);
     schedule(project, Duration.ZERO);

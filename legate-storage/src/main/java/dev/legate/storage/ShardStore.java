@@ -5,6 +5,7 @@ import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.PlacementStep;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
@@ -109,6 +110,9 @@ public final class ShardStore {
       }
       appliedPosition = position;
       exports.forEach(export -> export.recordWrite(buffer, objectBuffer, commands));
+      commands.stream()
+          .filter(command -> command.getPlacementStep().getKind() == PlacementStep.Kind.DROP)
+          .forEach(command -> maintenance.scheduleCleanup(objects(command.getProjectId())));
     } finally {
       writeLock.unlock();
     }
