@@ -64,7 +64,7 @@ public final class ProjectView {
   }
 
   public LeaseView leases() {
-    return new LeaseView(tables, state().getPrimary());
+    return new LeaseView(tables, state());
   }
 
   public LogView log() {

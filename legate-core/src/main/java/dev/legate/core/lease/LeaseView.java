@@ -7,12 +7,17 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.ProjectState;
 import dev.legate.core.ref.RefNames;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Reads a project's lease table. */
+/**
+ * Reads a project's lease table. A retired site's rows read as the primary's, and its pins as
+ * absent.
+ */
 public final class LeaseView {
   static final Table<Lease> ROWS = Table.ofMessages(0x05, Lease.parser()).asPermissions();
   static final Table<LeasePin> PINS = Table.ofMessages(0x06, LeasePin.parser());
@@ -21,11 +26,11 @@ public final class LeaseView {
   static final Table<String> LOANS = Table.ofStrings(0x10);
 
   private final Tables tables;
-  private final String primary;
+  private final ProjectState state;
 
-  public LeaseView(Tables tables, String primary) {
+  public LeaseView(Tables tables, ProjectState state) {
     this.tables = tables;
-    this.primary = primary;
+    this.state = state;
   }
 
   /** Returns the site that owns a ref name or scope, whether or not the ref exists. */
@@ -35,14 +40,14 @@ public final class LeaseView {
 
   /** Returns the row that decides {@code name}; without one, the primary with an empty scope. */
   public Lease findLongestMatch(String name) {
-    return findLongestMatch(ROWS, name)
-        .orElseGet(() -> Lease.newBuilder().setSite(primary).build());
+    return findLongestMatch(this::findRow, name)
+        .orElseGet(() -> Lease.newBuilder().setSite(state.getPrimary()).build());
   }
 
-  private <V> Optional<V> findLongestMatch(Table<V> table, String name) {
+  private <V> Optional<V> findLongestMatch(Function<String, Optional<V>> findExact, String name) {
     if (Scopes.isBranchScope(name) || Scopes.isReview(name)) {
       for (String scope : RefNames.listSelfAndAncestors(name)) {
-        Optional<V> row = tables.find(table, Key.of(scope));
+        Optional<V> row = findExact.apply(scope);
         if (row.isPresent()) {
           return row;
         }
@@ -58,16 +63,17 @@ public final class LeaseView {
 
   /** Returns the row of exactly this scope. */
   public Optional<Lease> findRow(String scope) {
-    return tables.find(ROWS, Key.of(scope));
+    return tables.find(ROWS, Key.of(scope)).map(this::resolveOwner);
   }
 
   public List<Lease> listRowsBelow(String scope) {
-    return tables.list(ROWS, Key.ofPrefix(scope + "/"));
+    return tables.list(ROWS, Key.ofPrefix(scope + "/")).stream().map(this::resolveOwner).toList();
   }
 
   /** Visits the rows whose scope starts with {@code prefix} until the visitor returns false. */
   public void scanRows(String prefix, Predicate<Lease> visitor) {
-    tables.scan(ROWS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);
+    tables.scan(
+        ROWS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, row -> visitor.test(resolveOwner(row)));
   }
 
   /** Returns the row of exactly this scope if the scope is on loan. */
@@ -80,15 +86,24 @@ public final class LeaseView {
   }
 
   Optional<LeasePin> findExactPin(String scope) {
-    return tables.find(PINS, Key.of(scope));
+    return tables.find(PINS, Key.of(scope)).filter(pin -> !isRetired(pin.getSite()));
   }
 
   /** Returns the narrowest pin that covers {@code name}. */
   public Optional<LeasePin> findPin(String name) {
-    return findLongestMatch(PINS, name);
+    return findLongestMatch(this::findExactPin, name);
   }
 
   public List<LeasePin> listPins() {
-    return tables.list(PINS, Key.EMPTY);
+    return tables.list(PINS, Key.EMPTY).stream().filter(pin -> !isRetired(pin.getSite())).toList();
+  }
+
+  private Lease resolveOwner(Lease row) {
+    return isRetired(row.getSite()) ? row.toBuilder().setSite(state.getPrimary()).build() : row;
+  }
+
+  private boolean isRetired(String site) {
+    return state.getSitesList().stream()
+        .anyMatch(member -> member.getRetired() && member.getName().equals(site));
   }
 }

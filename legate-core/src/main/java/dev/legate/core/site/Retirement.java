@@ -6,10 +6,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.lease.LeaseView;
-import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
@@ -22,8 +19,6 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.stream.VersionVectors;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Forced revocation of a destroyed replica, and the rescue of its records should it return. */
 public final class Retirement {
@@ -38,15 +33,6 @@ public final class Retirement {
       return;
     }
     Membership.emit(context, site, SiteChange.newBuilder().setRetired(true));
-    LeaseView leases = context.view().leases();
-    List<String> scopes = new ArrayList<>();
-    leases.scanRows("", row -> !row.getSite().equals(site) || scopes.add(row.getScope()));
-    scopes.forEach(scope -> Leases.setRow(context, scope, context.site()));
-    for (LeasePin pin : leases.listPins()) {
-      if (pin.getSite().equals(site)) {
-        Leases.pin(context, pin.toBuilder().clearSite().build());
-      }
-    }
   }
 
   /** Returns the applied records, and those of retired sites that were rescued instead. */

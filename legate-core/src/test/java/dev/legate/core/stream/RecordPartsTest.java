@@ -95,8 +95,8 @@ class RecordPartsTest {
     sites.bangalore.deliverTo(sites.frankfurt);
     sites.frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
 
-    assertThat(getLastRecord(sites.frankfurt).encoded().size())
-        .isGreaterThan(RecordParts.MAX_COMMAND_BYTES);
+    assertThat(getLastRecord(sites.frankfurt).record().getChangesList()).hasSize(1);
+    assertThat(sites.frankfurt.getOwner(formatBranch(7, 40))).isEqualTo("frankfurt");
     assertDeliverable(sites.frankfurt, new TestSite("austin"));
   }
 
