@@ -68,7 +68,7 @@ final class OutgoingCall {
       CallResponse response = sendUntilAnswered(request, files);
       if (response.hasRefusal()) {
         // The state that caused the refusal, such as a handoff, decides what the caller does next.
-        // watcher.awaitRecords(projectId, response.getApplied(), connected);
+        watcher.awaitRecords(projectId, response.getApplied(), connected);
         throw new RefusedException(response.getRefusal());
       }
       return response;
