@@ -220,9 +220,9 @@ final class Maintenance implements AutoCloseable {
   }
 
   @CanIgnoreReturnValue
-  private boolean tryRun(String description, Task task) {
+  private boolean tryRun(String description, Step step) {
     try {
-      task.run();
+      step.run();
       return true;
     } catch (IOException | RuntimeException e) {
       if (!executor.isShutdown()) {
@@ -245,7 +245,7 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
-  private interface Task {
+  interface Step {
     void run() throws IOException;
   }
 }

@@ -32,8 +32,10 @@ record NodeResources(
     return task;
   }
 
-  /** Returns the most objects that one task of a job can repack. */
+  /**
+   * Returns the most objects that a repack may hold on the heap, in half of what a job can reserve.
+   */
   long getMaxRepackObjectCount() {
-    return admission.getMaxJobBytes() / PackBuilder.HEAP_BYTES_PER_OBJECT;
+    return admission.getMaxJobBytes() / 2 / PackBuilder.HEAP_BYTES_PER_OBJECT;
   }
 }

@@ -7,15 +7,16 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
-import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.ConnectivityCheck;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
+import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.ObjectTables;
-import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.pack.Reachability;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
@@ -27,7 +28,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +90,10 @@ public final class ProjectObjects {
 
     var staged = new StagedPack(source);
     try (TieredObjectReader store = source.newReader();
-        Reservation reservation = source.getTask().newReservation()) {
-      var check = new ConnectivityCheck(reservation);
+        var check = new ConnectivityCheck(staged)) {
       PackReceiver.receive(staged, store, pack, resources.config().maxPackBytes(), check);
       check
-          .findRequiredIds(source, store, staged, tips)
+          .findRequiredIds(source, store, tips)
           .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
       sample.stop(resources.meters().ingests());
       return new Quarantine(source, staged, payload.build());
@@ -149,11 +151,19 @@ public final class ProjectObjects {
     ObjectPayload.Builder payload = newPayload();
     if (!tips.isEmpty()) {
       try (var _ = shard.getResources().startTransfer();
-          var builder = new PackBuilder(source)) {
-        builder.addReachable(tips);
+          TieredObjectReader reader = newReader()) {
+        for (ObjectId tip : tips) {
+          if (!reader.has(tip)) {
+            throw new MissingObjectException(tip, "object");
+          }
+        }
+        Reachability search = Reachability.withBitmaps(reader);
+        ObjectSet closure = search.newSet();
+        search.addReachable(tips, Set.of(), null, closure);
+        var pack = new OutgoingPack(reader, _ -> false);
+        pack.addAll(closure);
         payload.addFiles(
-            PackFiles.toStoredFile(
-                builder.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity())));
+            PackFiles.toStoredFile(pack.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity())));
       }
     }
     return payload.build();
@@ -163,11 +173,9 @@ public final class ProjectObjects {
   public void writeAllObjects(OutputStream output) throws IOException {
     try (var _ = shard.getResources().startTransfer();
         var _ = shard.suspendFileDeletion();
-        var builder = new PackBuilder(source)) {
-      for (ObjectId id : Inventory.take(this).listAllIds()) {
-        builder.add(id);
-      }
-      builder.writeTo(output);
+        TieredObjectReader reader = newReader()) {
+      OutgoingPack.ofUnpruned(reader, Inventory.take(this).listAllIds())
+          .writeTo(output, /* allowsOffsetDeltas= */ true);
     }
   }
 

@@ -12,16 +12,17 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.Referents;
+import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.pack.Reachability;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -38,14 +39,18 @@ final class PrunePlanner {
   private static final int MAX_OBJECT_COUNT = 40_000;
 
   private static final int MAX_CATCH_UP_ROUNDS = 10;
-  private static final int HEAP_BYTES_PER_OBJECT = 80;
+  private static final int HEAP_BYTES_PER_ID = 40;
+  private static final int HEAP_BYTES_PER_FRAME = 120;
 
   private final ProjectObjects project;
   private final TieredObjectReader reader;
-  private final Set<ObjectId> reachable = new HashSet<>();
+  private final Reachability search;
+  private final ObjectSet reachable;
   private long markedPosition;
 
-  private PrunePlanner(ProjectObjects project, TieredObjectReader reader) {
+  private PrunePlanner(ProjectObjects project, TieredObjectReader reader) throws IOException {
+    search = Reachability.withoutBitmaps(reader);
+    reachable = search.newSet();
     this.project = project;
     this.reader = reader;
   }
@@ -64,13 +69,11 @@ final class PrunePlanner {
       candidates = inventory.listAllIds();
     }
     // The objects of a project snapshot arrive before its refs.
-    if (inventory.log().getNextSnapshotChunk() > 0
-        || RepackPlan.countObjects(inventory.manifest())
-            > project.getShard().getResources().getMaxRepackObjectCount()) {
+    if (inventory.log().getNextSnapshotChunk() > 0) {
       return Optional.empty();
     }
     try (TieredObjectReader reader = project.getSource().newReader()) {
-      reader.reserveHeap(HEAP_BYTES_PER_OBJECT * RepackPlan.countObjects(inventory.manifest()));
+
       return new PrunePlanner(project, reader)
           .selectUnreachable(candidates, inventory.log(), maxObjectCount);
     }
@@ -79,7 +82,7 @@ final class PrunePlanner {
   private Optional<PruneObjects> selectUnreachable(
       Iterable<ObjectId> candidates, LogState initialLog, int maxObjectCount) throws IOException {
     markRoots(true);
-    Deque<ObjectId> unreachable = sortReferrersFirst(candidates);
+    Deque<ObjectId> unreachable = sortReferrersFirst(candidates, maxObjectCount);
     // Each round is shorter than the last, so a busy project still gets a current plan.
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
       long previousPosition = markedPosition;
@@ -113,7 +116,7 @@ final class PrunePlanner {
    */
   @CanIgnoreReturnValue
   private LogState markRoots(boolean includeRefs) throws IOException {
-    Deque<ObjectId> pending = new ArrayDeque<>();
+    ObjectSet pending = search.newSet();
     List<StoredFile> files = new ArrayList<>();
     LogState state;
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
@@ -133,21 +136,17 @@ final class PrunePlanner {
               });
       state = view.log().state();
     }
-    mark(pending);
+    mark(pending.listIds());
     for (StoredFile file : files) {
       if (file.getKind() == StoredFile.Kind.PACK) {
-        project.getSource().listIds(PackFiles.fromStoredFile(file)).stream()
-            .filter(id -> !reachable.contains(id))
-            .forEach(pending::add);
-        mark(pending);
+        mark(project.getSource().listIds(PackFiles.fromStoredFile(file)));
       }
     }
     markedPosition = state.getPosition();
     return state;
   }
 
-  private static void addRoots(
-      ProjectRecord record, ObjectPayload payload, Collection<ObjectId> roots) {
+  private static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
     for (Change change : record.getChangesList()) {
       Stream.of(change.getRef().getOldId(), change.getRef().getNewId())
           .filter(id -> !id.isEmpty())
@@ -157,22 +156,19 @@ final class PrunePlanner {
     payload.getObjectsList().forEach(object -> roots.add(RawIds.decode(object.getId())));
   }
 
-  private void mark(Deque<ObjectId> pending) throws IOException {
-    while (!pending.isEmpty()) {
-      ObjectId id = pending.removeLast();
-      if (reachable.add(id)) {
-        listReferents(id).stream()
-            .filter(referent -> !reachable.contains(referent))
-            .forEach(pending::add);
-      }
-    }
+  private void mark(Iterable<ObjectId> roots) throws IOException {
+    search.addReachable(roots, Set.of(), null, reachable);
   }
 
-  /** Sorts topologically, so that pruning any prefix leaves the store closed under reachability. */
-  private Deque<ObjectId> sortReferrersFirst(Iterable<ObjectId> candidates) throws IOException {
-    record Frame(ObjectId id, Iterator<ObjectId> referents) {}
+  /**
+   * Returns the first {@code maxCount} in topological order, so that pruning any prefix leaves the
+   * store closed under reachability.
+   */
+  private Deque<ObjectId> sortReferrersFirst(Iterable<ObjectId> candidates, int maxCount)
+      throws IOException {
+    record Frame(ObjectId id, Iterator<ObjectId> referents, Reservation memory) {}
     Deque<ObjectId> sorted = new ArrayDeque<>();
-    Set<ObjectId> visited = new HashSet<>();
+    ObjectSet visited = search.newSet();
     Deque<Frame> stack = new ArrayDeque<>();
     Iterator<ObjectId> roots = candidates.iterator();
     while (roots.hasNext() || !stack.isEmpty()) {
@@ -180,10 +176,23 @@ final class PrunePlanner {
       if (current.hasNext()) {
         ObjectId id = current.next();
         if (!reachable.contains(id) && visited.add(id) && reader.has(id)) {
-          stack.push(new Frame(id, listReferents(id).iterator()));
+          List<ObjectId> referents = listReferents(id);
+          stack.push(
+              new Frame(
+                  id,
+                  referents.iterator(),
+                  project
+                      .getSource()
+                      .getTask()
+                      .newReservation()
+                      .add(HEAP_BYTES_PER_FRAME + (long) HEAP_BYTES_PER_ID * referents.size())));
         }
       } else {
+        stack.getFirst().memory().close();
         sorted.addFirst(stack.pop().id());
+        if (sorted.size() > maxCount) {
+          sorted.removeLast();
+        }
       }
     }
     return sorted;

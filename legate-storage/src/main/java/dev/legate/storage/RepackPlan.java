@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Lists;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import java.util.ArrayList;
@@ -25,6 +26,12 @@ sealed interface RepackPlan {
   int MAX_PACK_COUNT = 12;
   long MAX_HOT_BYTES = 8 << 20;
 
+  /**
+   * Times the object count threshold: the objects outside its bitmaps that a large project may
+   * have.
+   */
+  long UNINDEXED_OBJECT_FACTOR = 32;
+
   record None() implements RepackPlan {}
 
   /** Merges the hot objects and {@code packs} into one pack, without reading their content. */
@@ -33,21 +40,32 @@ sealed interface RepackPlan {
   /** Rewrites everything in traversal order with bitmaps, and drops pruned objects. */
   record Full() implements RepackPlan {}
 
-  /** Without {@code needsBitmaps}, a full repack waits until the project has doubled. */
+  /** Copies only the packs that have pruned objects, without those. */
+  record Purge() implements RepackPlan {}
+
+  /** Extends the bitmaps to the present packs, and rewrites none of those. */
+  record Bitmaps() implements RepackPlan {}
+
+  /**
+   * Without {@code needsBitmaps}, a full repack waits until the project has doubled. A project
+   * above {@code maxObjectCount} gets {@link Purge} and {@link Bitmaps} instead.
+   */
   static RepackPlan choose(
       ObjectManifest manifest,
       int objectCountThreshold,
       long maxObjectCount,
       boolean needsBitmaps) {
+    if (countObjects(manifest) > maxObjectCount) {
+      return chooseForLargeProject(manifest, objectCountThreshold, maxObjectCount);
+    }
     List<PackInfo> newerPacks = new ArrayList<>();
-    long hotWeight = manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
-    long newerWeight = hotWeight;
+    long newerWeight = getHotWeight(manifest);
     long newerObjectCount = manifest.getHotObjectCount();
     long settledWeight = 0;
     for (PackInfo pack : manifest.getPacksList()) {
       if (pack.getKind() == PackInfo.Kind.REACHABLE || pack.getKind() == PackInfo.Kind.REMAINDER) {
         settledWeight += getWeight(pack);
-      } else {
+      } else if (pack.getKind() != PackInfo.Kind.BITMAPS) {
         newerPacks.add(pack);
         newerWeight += getWeight(pack);
         newerObjectCount += pack.getObjectCount();
@@ -59,10 +77,43 @@ sealed interface RepackPlan {
             && (needsBitmaps
                 ? hasDoubled || newerObjectCount * REWRITTEN_WEIGHT_PER_OBJECT >= settledWeight
                 : hasDoubled && newerWeight >= objectCountThreshold * UNREAD_WEIGHT_FACTOR);
-    if ((outgrown || manifest.getTombstoneCount() > 0)
-        && countObjects(manifest) <= maxObjectCount) {
-      return new Full();
+    return outgrown || manifest.getTombstoneCount() > 0
+        ? new Full()
+        : chooseIncremental(manifest, newerPacks, objectCountThreshold, maxObjectCount);
+  }
+
+  private static RepackPlan chooseForLargeProject(
+      ObjectManifest manifest, int objectCountThreshold, long maxObjectCount) {
+    if (manifest.getTombstoneCount() > 0) {
+      return new Purge();
     }
+    List<PackInfo> mergeable = new ArrayList<>(manifest.getPacksList());
+    mergeable.removeIf(pack ->
+        pack.getKind() == PackInfo.Kind.BITMAPS || pack.getObjectCount() > maxObjectCount / 2);
+    RepackPlan incremental =
+        chooseIncremental(manifest, mergeable, objectCountThreshold, maxObjectCount);
+    List<String> indexed =
+        manifest.getPacksList().stream()
+            .flatMap(pack -> pack.getIndexedPacksList().stream())
+            .takeWhile(Lists.transform(manifest.getPacksList(), PackInfo::getSha256)::contains)
+            .toList();
+    long unindexedCount =
+        countObjects(
+            manifest.getPacksList().stream()
+                .filter(pack -> !indexed.contains(pack.getSha256()))
+                .toList());
+    // Bitmaps come first, because in a busy project an incremental repack is always due.
+    return unindexedCount >= UNINDEXED_OBJECT_FACTOR * objectCountThreshold
+        ? new Bitmaps()
+        : incremental;
+  }
+
+  private static RepackPlan chooseIncremental(
+      ObjectManifest manifest,
+      List<PackInfo> newerPacks,
+      int objectCountThreshold,
+      long maxObjectCount) {
+    long hotWeight = getHotWeight(manifest);
     if (manifest.getHotObjectCount() < objectCountThreshold
         && manifest.getHotBytes() < MAX_HOT_BYTES
         && newerPacks.size() <= MAX_PACK_COUNT) {
@@ -77,11 +128,11 @@ sealed interface RepackPlan {
   }
 
   /** Returns an upper bound: packs can overlap. */
-  static long countObjects(ObjectManifest manifest) {
+  private static long countObjects(ObjectManifest manifest) {
     return manifest.getHotObjectCount() + countObjects(manifest.getPacksList());
   }
 
-  static long countObjects(List<PackInfo> packs) {
+  private static long countObjects(List<PackInfo> packs) {
     return packs.stream().mapToLong(PackInfo::getObjectCount).sum();
   }
 
@@ -102,6 +153,10 @@ sealed interface RepackPlan {
       smallerWeight += getWeight(pack);
     }
     return ascending.subList(0, count);
+  }
+
+  private static long getHotWeight(ObjectManifest manifest) {
+    return manifest.getHotBytes() + manifest.getHotObjectCount() * WEIGHT_PER_OBJECT;
   }
 
   private static long getWeight(PackInfo pack) {

@@ -1,8 +1,11 @@
 package dev.legate.storage;
 
 import com.google.common.collect.Lists;
+import dev.legate.storage.pack.BitmapWriter;
 import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import io.micrometer.core.instrument.Timer;
@@ -24,7 +27,7 @@ final class Repacker {
   private final DiskPacer pacer;
 
   /** Leaves a thread for incremental repacks. */
-  private final Semaphore fullRepackPermit = new Semaphore(1);
+  private final Semaphore longRepackPermit = new Semaphore(1);
 
   Repacker(NodeResources resources, DiskPacer pacer) {
     this.resources = resources;
@@ -42,17 +45,44 @@ final class Repacker {
         needsBitmaps)) {
       case RepackPlan.None _ -> {}
       case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
-      case RepackPlan.Full _ -> {
-        if (fullRepackPermit.tryAcquire()) {
-          try {
+      case RepackPlan.Full _ -> runUnlessBusy(() -> repackFully(project));
+      case RepackPlan.Purge _ -> runUnlessBusy(() -> purgeObjects(project));
+      case RepackPlan.Bitmaps _ -> runUnlessBusy(() -> extendBitmaps(project));
+    }
+  }
 
-            repackFully(project);
-          } finally {
-            fullRepackPermit.release();
-          }
-        }
+  void purgeObjects(ProjectObjects project) throws IOException {
+    Inventory inventory = Inventory.take(project);
+    ObjectSource source = project.getSource();
+    List<PackInfo> inputs = new ArrayList<>();
+    for (PackInfo pack : inventory.manifest().getPacksList()) {
+      if (inventory.tombstones().stream().anyMatch(source.listIds(pack)::contains)) {
+        inputs.add(pack);
       }
     }
+    List<PackInfo> outputs = new ArrayList<>();
+    try (TieredObjectReader reader = source.newReader()) {
+      OutgoingPack pack = OutgoingPack.ofUnpruned(reader, inventory.listIds(inputs));
+      if (pack.countObjects() > 0) {
+        outputs.add(pack.publish(PackInfo.Kind.INCREMENTAL, pacer::throttle));
+      }
+    }
+    install(inventory, inputs, outputs, inventory.tombstones());
+  }
+
+  void extendBitmaps(ProjectObjects project) throws IOException {
+    Timer.Sample sample = Timer.start();
+    Inventory inventory = Inventory.take(project);
+    PackInfo bitmaps = BitmapWriter.publish(project.getSource(), inventory.tips(), pacer::throttle);
+    List<PackInfo> earlier =
+        inventory.manifest().getPacksList().stream()
+            .filter(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
+            .toList();
+    boolean installed =
+        updateManifest(
+            inventory, earlier, mutation -> mutation.replacePacks(earlier, List.of(bitmaps)));
+    FileCleanup.deleteReplacedPacks(project, installed ? earlier : List.of(bitmaps));
+    sample.stop(resources.meters().bitmapRepacks());
   }
 
   void repackIncrementally(ProjectObjects project, List<PackInfo> inputs) throws IOException {
@@ -92,6 +122,16 @@ final class Repacker {
     }
     install(inventory, inventory.manifest().getPacksList(), outputs, inventory.tombstones());
     sample.stop(resources.meters().fullRepacks());
+  }
+
+  private void runUnlessBusy(Maintenance.Step repack) throws IOException {
+    if (longRepackPermit.tryAcquire()) {
+      try {
+        repack.run();
+      } finally {
+        longRepackPermit.release();
+      }
+    }
   }
 
   /** One scan replaces about five database lookups for each hot object. */

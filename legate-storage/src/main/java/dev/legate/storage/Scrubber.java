@@ -91,10 +91,10 @@ final class Scrubber {
     }
   }
 
-  private boolean copyFile(ProjectObjects project, StoredFile file) throws IOException {
-    RepairSource peer = requireRepairSource();
+  private boolean copyFile(ProjectObjects project, StoredFile file) {
     try (Spool copy = resources.disk().newFileSpool()) {
-      peer.copyFile(project.getShard().getShardId(), project.getProjectId(), file, copy);
+      requireRepairSource()
+          .copyFile(project.getShard().getShardId(), project.getProjectId(), file, copy);
       if (project.files().receive(file, 0, copy.openRange(0, copy.size()))) {
         logger.info("Repaired a file: {}, sha256={}", project, file.getSha256());
         resources.meters().repairs().increment();
@@ -111,8 +111,30 @@ final class Scrubber {
   private void replacePacks(ProjectObjects project, List<PackInfo> damaged, long replacementCount)
       throws IOException {
     ShardStore shard = project.getShard();
+    // Bitmaps are computed again.
+    List<PackInfo> replacements =
+        damaged.stream().allMatch(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
+            ? List.of()
+            : List.of(copyAllObjects(project));
+    boolean replaced =
+        shard.updateManifest(
+            project,
+            replacementCount,
+            mutation -> {
+              mutation.replacePacks(damaged, replacements);
+              return true;
+            });
+    if (replaced) {
+      logger.info(
+          "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
+      resources.meters().repairs().increment(damaged.size());
+      FileCleanup.deleteReplacedPacks(project, damaged);
+    }
+  }
+
+  private PackInfo copyAllObjects(ProjectObjects project) throws IOException {
+    ShardStore shard = project.getShard();
     ObjectSource source = project.getSource();
-    PackInfo replacement;
     try (Spool copy = resources.disk().newFileSpool();
         ObjectReader store = source.newReader();
         var pack = new StagedPack(source)) {
@@ -121,21 +143,7 @@ final class Scrubber {
               shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), copy);
       PackReceiver.receive(
           pack, store, copy.openRange(0, copy.size()), Long.MAX_VALUE, (_, _, _) -> {});
-      replacement = pack.publish();
-    }
-    boolean replaced =
-        shard.updateManifest(
-            project,
-            replacementCount,
-            mutation -> {
-              mutation.replacePacks(damaged, List.of(replacement));
-              return true;
-            });
-    if (replaced) {
-      logger.info(
-          "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
-      resources.meters().repairs().increment(damaged.size());
-      FileCleanup.deleteReplacedPacks(project, damaged);
+      return pack.publish();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,7 +37,7 @@ final class TestHistory implements AutoCloseable {
   private final InMemoryRepository repository =
       new InMemoryRepository(new DfsRepositoryDescription());
   private final Map<String, ObjectId> files = new TreeMap<>();
-  private ObjectId head;
+  private List<ObjectId> parents = List.of();
   private int commitCount;
 
   static byte[] createRandomBytes(long seed, int size) {
@@ -69,12 +71,30 @@ final class TestHistory implements AutoCloseable {
               "Ada", "ada@example.com", Instant.ofEpochSecond(++commitCount), ZoneOffset.UTC);
       var commit = new CommitBuilder();
       commit.setTreeId(index.writeTree(inserter));
-      commit.setParentIds(head == null ? List.of() : List.of(head));
+      commit.setParentIds(parents);
       commit.setAuthor(author);
       commit.setCommitter(author);
-      head = inserter.insert(commit);
+      parents = List.of(inserter.insert(commit));
       inserter.flush();
-      return head;
+      return parents.getFirst();
+    }
+  }
+
+  /** Sets the parents of the next commit. */
+  void setParents(List<ObjectId> parents) {
+    this.parents = parents;
+  }
+
+  Set<ObjectId> listReachable(Collection<ObjectId> tips) throws IOException {
+    try (var walk = new ObjectWalk(repository)) {
+      for (ObjectId tip : tips) {
+        walk.markStart(walk.parseAny(tip));
+      }
+      Set<ObjectId> ids = Sets.newHashSet(walk);
+      for (ObjectId id = walk.nextObject(); id != null; id = walk.nextObject()) {
+        ids.add(id);
+      }
+      return ids;
     }
   }
 

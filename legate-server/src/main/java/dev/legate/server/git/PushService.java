@@ -1,5 +1,7 @@
 package dev.legate.server.git;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -40,6 +42,9 @@ public final class PushService {
 
   /** A ref update is held as a line, a command, a result and a line of the report. */
   private static final int COMMAND_HEAP_BYTES_PER_BYTE = 10;
+
+  /** Empty data, as Git sends it. Checking a large pack takes longer than proxies wait. */
+  private static final byte[] KEEPALIVE_PACKET = "0005\1".getBytes(UTF_8);
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -107,6 +112,9 @@ public final class PushService {
                 .meterInput(input, COMMAND_HEAP_BYTES_PER_BYTE));
     if (request.commands().isEmpty()) {
       return;
+    }
+    if (request.capabilities().contains("side-band-64k")) {
+      admission.getCurrentTask().enableKeepalive(output, KEEPALIVE_PACKET);
     }
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);

@@ -9,6 +9,12 @@ record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, R
   @Override
   public void checkpoint() {
     cpu.checkpoint();
+    memory.client.sendKeepaliveIfDue();
+  }
+
+  @Override
+  public void enableKeepalive(OutputStream client, byte[] packet) {
+    memory.client.enableKeepalive(client, packet);
   }
 
   @Override

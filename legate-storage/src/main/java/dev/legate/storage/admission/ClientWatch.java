@@ -5,7 +5,9 @@ import dev.legate.storage.io.BlockInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how long a task waits for its client, and can abort that wait from another thread. It
@@ -18,11 +20,15 @@ final class ClientWatch {
   /** A longer write is split, so that its progress is visible. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
+  private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
+
   private final Thread thread = Thread.currentThread();
   private final CpuMeter cpu;
   private boolean transferring;
   private boolean evicted;
   private long transferStartNanos;
+  private long transferEndNanos = System.nanoTime();
+  private @Nullable Write keepalive;
 
   /** The wait and the bytes of the transfers since the last progress. */
   private long waitedNanos;
@@ -68,6 +74,26 @@ final class ClientWatch {
         runWrite(0, client::close);
       }
     };
+  }
+
+  void enableKeepalive(OutputStream client, byte[] packet) {
+    keepalive =
+        () -> {
+          client.write(packet);
+          client.flush();
+        };
+  }
+
+  void sendKeepaliveIfDue() {
+    if (keepalive != null
+        && cpu.getCheckpointNanos() - transferEndNanos > KEEPALIVE_INTERVAL_NANOS) {
+      transferEndNanos = System.nanoTime();
+      try {
+        keepalive.run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Returns whether this call has aborted a transfer. All later ones fail too. */
@@ -117,7 +143,8 @@ final class ClientWatch {
       Thread.interrupted();
       throw new ClientStalledException();
     }
-    waitedNanos += System.nanoTime() - transferStartNanos;
+    transferEndNanos = System.nanoTime();
+    waitedNanos += transferEndNanos - transferStartNanos;
     transferredBytes += byteCount;
     if (transferredBytes >= MIN_PROGRESS_BYTES) {
       waitedNanos = 0;

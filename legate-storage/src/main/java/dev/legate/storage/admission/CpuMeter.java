@@ -30,6 +30,10 @@ final class CpuMeter {
     unchargedNanos -= creditNanos;
   }
 
+  long getCheckpointNanos() {
+    return checkpointNanos;
+  }
+
   void checkpoint() {
     chargeInterval(MAX_CHECKPOINT_INTERVAL_NANOS);
   }

@@ -72,7 +72,7 @@ final class MemoryBudget {
       return false;
     }
     return tryAdd(owner, byteCount, isLarge ? LARGE_TASK_FRACTION : SMALL_TASK_FRACTION)
-        || (account.getGrantedBytes() > 0
+        || ((isLarge || account.getGrantedBytes() > 0)
             && owner.priorityAccount.compareAndSet(null, account)
             && tryAdd(owner, byteCount, 1));
   }

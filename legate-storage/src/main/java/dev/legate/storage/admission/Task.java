@@ -39,6 +39,9 @@ public interface Task extends AutoCloseable {
     return client;
   }
 
+  /** Writes {@code packet} whenever a computation leaves the client without traffic for long. */
+  default void enableKeepalive(OutputStream client, byte[] packet) {}
+
   /**
    * Makes a later lack of memory an {@code OutcomeUnknownException}, because a refusal promises
    * that the request has had no effect.

@@ -1,5 +1,6 @@
 package dev.legate.storage.fetch;
 
+import dev.legate.storage.pack.PackFormat;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevFlag;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.util.RawParseUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The graph searches of one fetch, which share their parsed commits. */
@@ -96,15 +96,12 @@ final class CommitWalk extends RevWalk {
     return true;
   }
 
-  /** Returns epoch seconds. {@link RevCommit#getCommitTime} has 32 bits and overflows in 2038. */
+  /** Returns epoch seconds. */
   long readCommitTime(RevCommit commit) throws IOException {
     parseBody(commit);
     byte[] raw = commit.getRawBuffer();
     commit.disposeBody();
-    int nameIndex = RawParseUtils.committer(raw, 0);
-    return nameIndex < 0
-        ? 0
-        : RawParseUtils.parseLongBase10(raw, RawParseUtils.nextLF(raw, nameIndex, '>'), null);
+    return PackFormat.parseCommitTime(raw);
   }
 
   static List<RevCommit> sortParentsFirst(Set<RevCommit> commits) {

@@ -1,34 +1,32 @@
 package dev.legate.storage.fetch;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
-import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.Reachability;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import org.eclipse.jgit.lib.BitmapIndex;
-import org.eclipse.jgit.lib.BitmapIndex.BitmapBuilder;
-import org.eclipse.jgit.lib.BitmapObject;
-import org.eclipse.jgit.lib.EmptyProgressMonitor;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.revwalk.BitmapWalker;
-import org.eclipse.jgit.revwalk.ObjectWalk;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevObject;
 import org.eclipse.jgit.revwalk.RevTag;
 import org.eclipse.jgit.revwalk.RevTree;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what one fetch must send. Wants and haves are the terms of gitprotocol-v2(5). */
 public final class FetchPlanner {
@@ -38,14 +36,13 @@ public final class FetchPlanner {
   /** Bounds the trees that are open at once, whatever the number of parents or haves. */
   private static final int MAX_BASE_COUNT = 4;
 
-  /** An object that no bitmap covers is kept by the walk, and by the index that numbers it. */
-  private static final int HEAP_BYTES_PER_WALKED_OBJECT = 96;
-
   private final TieredObjectReader reader;
   private final CommitWalk walk;
   private final Set<RevObject> wants = new LinkedHashSet<>();
   private final SequencedSet<RevCommit> haves;
   private final Set<RevCommit> shallows;
+  private final Set<RevCommit> unshallows = new HashSet<>();
+  private @Nullable Reachability reachability;
 
   /**
    * Ignores the haves and shallow commits that the project lacks.
@@ -96,6 +93,7 @@ public final class FetchPlanner {
   public ShallowUpdate limitHistory(HistoryLimit limit) throws IOException {
     ShallowUpdate update = ShallowUpdate.compute(walk, limit, listRequestedCommits(), shallows);
     shallows.addAll(update.shallow());
+    unshallows.addAll(update.unshallow());
     // These stay among the shallow commits, because the client does not yet have their parents.
     for (RevCommit commit : update.unshallow()) {
       haves.addFirst(commit);
@@ -110,7 +108,10 @@ public final class FetchPlanner {
    */
   public Optional<OutgoingPack> planSmallPack(ObjectFilter filter, boolean isThin)
       throws IOException {
-    if (haves.isEmpty() && findBitmaps(filter).isPresent()) {
+    if (haves.isEmpty()
+        && shallows.isEmpty()
+        && canUseSets(filter)
+        && getReachability().hasBitmaps()) {
       return Optional.empty();
     }
     Optional<Set<RevCommit>> commits = listMissingCommits(MAX_SMALL_PACK_COMMITS);
@@ -124,9 +125,13 @@ public final class FetchPlanner {
 
   /** Returns a pack of any size, at a cost that can grow with the size of the project. */
   public OutgoingPack planPack(ObjectFilter filter, boolean isThin) throws IOException {
-    Optional<BitmapIndex> bitmaps = findBitmaps(filter);
-    if (bitmaps.isPresent()) {
-      return planWithBitmaps(bitmaps.get(), filter, isThin);
+    // Without bitmaps, all that the client has is quick to list only if it is nothing or shallow.
+    if (canUseSets(filter)
+        && (haves.isEmpty()
+            || (shallows.isEmpty()
+                ? getReachability().hasBitmaps()
+                : unshallows.equals(shallows)))) {
+      return planWithSets(filter, isThin);
     }
     Set<RevCommit> commits = listMissingCommits(Integer.MAX_VALUE).orElseThrow();
     TreeCollector collector = new TreeCollector(reader, filter, isThin, Long.MAX_VALUE);
@@ -158,6 +163,8 @@ public final class FetchPlanner {
     wants.clear();
     haves.clear();
     shallows.clear();
+    unshallows.clear();
+    reachability = null;
     walk.dispose();
   }
 
@@ -206,45 +213,38 @@ public final class FetchPlanner {
         .toList();
   }
 
-  /** Bitmaps know neither shallow boundaries nor depths, and gain nothing without commits. */
-  private Optional<BitmapIndex> findBitmaps(ObjectFilter filter) throws IOException {
-    return shallows.isEmpty() && !filter.limitsDepth() && !listRequestedCommits().isEmpty()
-        ? Optional.ofNullable(reader.getBitmapIndex())
-        : Optional.empty();
+  /** Sets of objects know no depths and no type but blobs, and gain nothing without commits. */
+  private boolean canUseSets(ObjectFilter filter) throws IOException {
+    return !filter.limitsDepth()
+        && filter.allowsType(OBJ_COMMIT)
+        && filter.allowsType(OBJ_TREE)
+        && !listRequestedCommits().isEmpty();
   }
 
-  private OutgoingPack planWithBitmaps(BitmapIndex bitmaps, ObjectFilter filter, boolean isThin)
-      throws IOException {
-    BitmapWalker walker =
-        new BitmapWalker(
-            new ObjectWalk(reader),
-            bitmaps,
-            new EmptyProgressMonitor() {
-              @Override
-              public void update(int objectCount) {
-                reader.reserveHeap((long) objectCount * HEAP_BYTES_PER_WALKED_OBJECT);
-              }
-            });
-    BitmapBuilder common = walker.findObjects(haves, null, /* ignoreMissing= */ true);
-    BitmapBuilder missing =
-        walker.findObjects(wants, common, /* ignoreMissing= */ false).andNot(common);
-    OutgoingPack pack = new OutgoingPack(reader, isThin ? common::contains : _ -> false);
-    if (filter.allowsEverything()) {
-      pack.addAll(missing);
-    } else {
-      // Only a request reaches a tag, and no filter omits what is requested.
-      Set<ObjectId> requestedCommits = Set.copyOf(listRequestedCommits());
-      for (BitmapObject object : missing) {
-        ObjectId id = object.getObjectId();
-        if (object.getType() == OBJ_BLOB
-            ? TreeCollector.passesBlobFilter(reader, filter, id)
-            : (filter.allowsType(object.getType())
-                || object.getType() == OBJ_TAG
-                || requestedCommits.contains(id))) {
-          pack.add(id);
+  private Reachability getReachability() throws IOException {
+    if (reachability == null) {
+      reachability = Reachability.withBitmaps(reader);
+    }
+    return reachability;
+  }
+
+  private OutgoingPack planWithSets(ObjectFilter filter, boolean isThin) throws IOException {
+    Reachability search = getReachability();
+    ObjectSet common = search.newSet();
+    search.addReachable(haves, shallows, null, common);
+    ObjectSet missing = search.newSet();
+    search.addReachable(wants, Set.copyOf(Sets.difference(shallows, unshallows)), common, missing);
+    missing.removeAll(common);
+    if (!filter.allowsEverything()) {
+      ObjectSet blobs = search.extractBlobs(missing);
+      for (ObjectId blob : blobs.listIds()) {
+        if (TreeCollector.passesBlobFilter(reader, filter, blob)) {
+          missing.add(blob);
         }
       }
     }
+    OutgoingPack pack = new OutgoingPack(reader, isThin ? common::contains : _ -> false);
+    pack.addAll(missing);
     // A partial clone can lack a tree or a blob of a commit that it has.
     for (RevObject want : wants) {
       RevObject target = want instanceof RevTag ? walk.peel(want) : want;

@@ -1,5 +1,6 @@
 package dev.legate.storage.ingest;
 
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
@@ -7,12 +8,12 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import com.google.common.collect.Iterables;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -21,7 +22,6 @@ import java.util.Set;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectIdOwnerMap;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -34,43 +34,44 @@ import org.jspecify.annotations.Nullable;
  * parent's trees along the changed paths, which saves a lookup for each and leaves the parent as
  * the only ID that another site must check.
  */
-public final class ConnectivityCheck implements PackReceiver.ObjectListener {
+public final class ConnectivityCheck implements PackReceiver.ObjectListener, AutoCloseable {
   /** Keeps the payload within one Raft entry. */
   private static final int MAX_REQUIRED_ID_COUNT = 20_000;
 
   private static final int OLD_TREES_PER_NEW_TREE = 4;
-  private static final int HEAP_BYTES_PER_REFERENT = 48;
 
-  private static final class Referent extends ObjectIdOwnerMap.Entry {
-    private static final long serialVersionUID = 1L;
+  private static final int TYPE_FIELD = OBJECT_ID_LENGTH;
+  private static final int REFERRER_FIELD = TYPE_FIELD + Integer.BYTES;
 
-    final int type;
-    final @Nullable ObjectId referrer;
+  /** Is 1 if a required object reaches the referent. */
+  private static final int IMPLIED_FIELD = REFERRER_FIELD + OBJECT_ID_LENGTH;
 
-    /** A required object reaches this one. */
-    boolean implied;
-
-    Referent(AnyObjectId id, int type, @Nullable ObjectId referrer) {
-      super(id);
-      this.type = type;
-      this.referrer = referrer;
-    }
-  }
+  private record Referent(ObjectId id, int type, @Nullable ObjectId referrer) {}
 
   private final ObjectValidator validator = new ObjectValidator();
-  private final ObjectIdOwnerMap<Referent> referentsById = new ObjectIdOwnerMap<>();
-  private final List<Referent> referents = new ArrayList<>();
-  private final Reservation reservation;
+  private final StagedPack pack;
+
+  /** The objects that the pack did not have when another one pointed to them. */
+  private final ObjectIdTable referents;
+
   private int oldTreeBudget;
 
-  public ConnectivityCheck(Reservation reservation) {
-    this.reservation = reservation;
+  public ConnectivityCheck(StagedPack pack) {
+    this.pack = pack;
+    referents = new ObjectIdTable(pack.getDisk(), IMPLIED_FIELD + Integer.BYTES);
   }
 
   @Override
   public void onObject(ObjectId id, int type, byte[] content) throws IOException {
     validator.validate(
-        id, type, content, (referent, referentType, _) -> addReferent(referent, referentType, id));
+        id,
+        type,
+        content,
+        (referent, referentType, _) -> {
+          if (pack.findType(referent) != referentType) {
+            addReferent(referent, referentType, id);
+          }
+        });
 
     if (type == OBJ_TREE) {
       oldTreeBudget += OLD_TREES_PER_NEW_TREE;
@@ -78,43 +79,45 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
   }
 
   /**
-   * Returns stored objects whose presence makes {@code pack} and {@code tips} complete.
+   * Returns stored objects whose presence makes the pack and {@code tips} complete.
    *
    * @param store reads the store alone
    * @throws RefusedException if an object is missing or has the wrong type
    */
   public List<ObjectId> findRequiredIds(
-      ObjectSource source,
-      TieredObjectReader store,
-      StagedPack pack,
-      Collection<? extends ObjectId> tips)
+      ObjectSource source, TieredObjectReader store, Collection<? extends ObjectId> tips)
       throws IOException {
     for (ObjectId id : Iterables.concat(tips, pack.getStoredBases())) {
       addReferent(id, ObjectReader.OBJ_ANY, null);
     }
-    List<Referent> external = new ArrayList<>();
-    for (Referent referent : referents) {
-      StagedObject object = pack.find(referent);
-      if (object == null || pack.getStoredBases().contains(referent)) {
-        external.add(referent);
+    BitSet external = new BitSet();
+    for (int index = 0; index < referents.records.size(); index++) {
+      source.getTask().checkpoint();
+      Referent referent = getReferent(index);
+      int type = pack.findType(referent.id());
+      if (type == OBJ_BAD || pack.getStoredBases().contains(referent.id())) {
+        external.set(index);
       } else {
-        requireType(referent, object.getType());
+        requireType(referent, type);
       }
     }
     markImplied(external, store);
-
     List<ObjectId> requiredIds = new ArrayList<>();
-    for (Referent referent : external) {
-      if (!referent.implied) {
-        requireType(referent, store.findType(referent));
-        requiredIds.add(referent.copy());
+    int requiredCount = 0;
+    for (int index = external.nextSetBit(0); index >= 0; index = external.nextSetBit(index + 1)) {
+      if (referents.records.getInt(index, IMPLIED_FIELD) == 0) {
+        Referent referent = getReferent(index);
+        requireType(referent, store.findType(referent.id()));
+        if (++requiredCount <= MAX_REQUIRED_ID_COUNT) {
+          requiredIds.add(referent.id());
+        }
       }
     }
-    if (requiredIds.size() > MAX_REQUIRED_ID_COUNT) {
+    if (requiredCount > MAX_REQUIRED_ID_COUNT) {
       throw new RefusedException(
           Code.INVALID,
           "pack refers to %d unrelated existing objects and the limit is %d; push the history in several parts"
-              .formatted(requiredIds.size(), MAX_REQUIRED_ID_COUNT));
+              .formatted(requiredCount, MAX_REQUIRED_ID_COUNT));
     }
     try (ObjectReader reader = source.newReader(pack)) {
       validator.validateGitmodules(reader);
@@ -122,19 +125,35 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
     return requiredIds;
   }
 
-  private void addReferent(AnyObjectId id, int type, @Nullable ObjectId referrer) {
-    Referent known = referentsById.get(id);
-    if (known == null) {
-      reservation.add(HEAP_BYTES_PER_REFERENT);
-      var referent = new Referent(id, type, referrer);
-      referentsById.add(referent);
-      referents.add(referent);
-    } else if (type != ObjectReader.OBJ_ANY) {
-      requireType(known, type);
+  @Override
+  public void close() {
+    referents.close();
+  }
+
+  private void addReferent(AnyObjectId id, int type, @Nullable ObjectId referrer)
+      throws IOException {
+    int index = referents.findIndex(id);
+    if (index < 0) {
+      index = referents.addRecord(id);
+      referents.records.putInt(index, TYPE_FIELD, type);
+      if (referrer != null) {
+        referents.records.putId(index, REFERRER_FIELD, referrer);
+      }
+    } else if (type != ObjectReader.OBJ_ANY
+        && type != referents.records.getInt(index, TYPE_FIELD)) {
+      requireType(getReferent(index), type);
     }
   }
 
-  private void markImplied(List<Referent> external, ObjectReader store) throws IOException {
+  private Referent getReferent(int index) {
+    ObjectId referrer = referents.records.getId(index, REFERRER_FIELD);
+    return new Referent(
+        referents.records.getId(index, 0),
+        referents.records.getInt(index, TYPE_FIELD),
+        referrer.equals(ObjectId.zeroId()) ? null : referrer);
+  }
+
+  private void markImplied(BitSet external, ObjectReader store) throws IOException {
     Set<ObjectId> visitedTrees = new HashSet<>();
     Deque<ObjectId> changedTrees = new ArrayDeque<>();
     Referents.Visitor visitor =
@@ -142,20 +161,22 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
           if (type == OBJ_COMMIT) {
             return;
           }
-          Referent referent = referentsById.get(id);
+          int index = referents.findIndex(id);
+          Referent referent = index < 0 ? null : getReferent(index);
           if (referent != null) {
             requireType(referent, type);
-            referent.implied = true;
+            referents.records.putInt(index, IMPLIED_FIELD, 1);
           }
           // A subtree that a new tree still points to is unchanged, so nothing inside it is needed.
-          boolean unchanged = referent != null && referent.referrer != null && mode != 0;
+          boolean unchanged = referent != null && referent.referrer() != null && mode != 0;
           if (type == OBJ_TREE && !unchanged && visitedTrees.add(id.copy())) {
             changedTrees.add(id.copy());
           }
         };
-    for (Referent referent : external) {
-      if (referent.type == OBJ_COMMIT && store.has(referent)) {
-        ObjectLoader parent = store.open(referent);
+    for (int index = external.nextSetBit(0); index >= 0; index = external.nextSetBit(index + 1)) {
+      Referent referent = getReferent(index);
+      if (referent.type() == OBJ_COMMIT && store.has(referent.id())) {
+        ObjectLoader parent = store.open(referent.id());
         requireType(referent, parent.getType());
         Referents.visitAll(OBJ_COMMIT, parent.getCachedBytes(), visitor);
       }
@@ -168,17 +189,17 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener {
 
   private static void requireType(Referent referent, int actualType) {
     if (actualType != OBJ_BAD
-        && (referent.type == actualType || referent.type == ObjectReader.OBJ_ANY)) {
+        && (referent.type() == actualType || referent.type() == ObjectReader.OBJ_ANY)) {
       return;
     }
     String expected =
-        referent.type == ObjectReader.OBJ_ANY ? "object" : Constants.typeString(referent.type);
+        referent.type() == ObjectReader.OBJ_ANY ? "object" : Constants.typeString(referent.type());
     String origin = referent.referrer == null ? "" : ", needed by " + referent.referrer.name();
     throw new RefusedException(
         Code.INVALID,
         actualType == OBJ_BAD
-            ? "incomplete pack: missing %s %s%s".formatted(expected, referent.name(), origin)
+            ? "incomplete pack: missing %s %s%s".formatted(expected, referent.id().name(), origin)
             : "invalid pack: %s is used both as a %s and as a %s"
-                .formatted(referent.name(), expected, Constants.typeString(actualType)));
+                .formatted(referent.id().name(), expected, Constants.typeString(actualType)));
   }
 }

@@ -2,20 +2,14 @@ package dev.legate.storage.ingest;
 
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.PackReceiver.ObjectListener;
 import dev.legate.storage.ingest.StagedObject.EntryRange;
 import dev.legate.storage.io.CorruptDataException;
-import dev.legate.storage.io.Disk;
 import dev.legate.storage.io.Spool;
 import dev.legate.storage.pack.DeltaStream;
-import dev.legate.storage.pack.EntryHeader;
 import dev.legate.storage.pack.PackFormat;
 import dev.legate.storage.pack.StoredEntry;
 import java.io.IOException;
@@ -23,7 +17,6 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 import java.util.zip.Inflater;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -44,68 +37,56 @@ final class DeltaResolver {
       ObjectId id, int type, Spool content, int depth, Iterator<EntryRange> deltas) {}
 
   private final StagedPack pack;
-  private final Disk disk;
+  private final PendingDeltas pending;
   private final Inflater inflater;
   private final ObjectHasher hasher;
   private final ObjectListener listener;
-  private final ListMultimap<Long, EntryRange> deltasByBaseOffset = ArrayListMultimap.create(8, 1);
-  private final ListMultimap<ObjectId, EntryRange> deltasByBaseId =
-      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+
   private final Deque<Base> bases = new ArrayDeque<>();
   private final Reservation reservation;
   private long baseBytes;
 
   DeltaResolver(
-      StagedPack pack, Disk disk, Inflater inflater, ObjectHasher hasher, ObjectListener listener) {
+      StagedPack pack,
+      PendingDeltas pending,
+      Inflater inflater,
+      ObjectHasher hasher,
+      ObjectListener listener) {
     this.pack = pack;
-    this.disk = disk;
+    this.pending = pending;
     this.inflater = inflater;
     this.hasher = hasher;
     this.listener = listener;
     reservation = pack.getTask().newReservation();
   }
 
-  void addDelta(EntryHeader header, EntryRange range) {
-    if (header.baseId() != null) {
-      deltasByBaseId.put(header.baseId(), range);
-    } else {
-      deltasByBaseOffset.put(range.offset() - header.baseDistance(), range);
-    }
-  }
-
   void resolveAll(ObjectReader store) throws IOException {
     try (reservation) {
-      for (StagedObject whole : List.copyOf(pack.getObjects())) {
-        Iterator<EntryRange> deltas = takeDeltas(whole);
+      for (StagedObject whole : pack.getObjects()) {
+        Iterator<EntryRange> deltas = pending.takeDeltas(whole);
         if (deltas.hasNext()) {
+          StoredEntry entry = StoredEntry.read(pack, whole.range().offset());
           resolveFrom(
-              whole, whole.getType(), whole.getFullSize(), inflate(whole.getOffset()), deltas);
+              whole.id(),
+              whole.type(),
+              entry.header().inflatedSize(),
+              entry.inflate(inflater),
+              deltas);
         }
       }
-      for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
-        if (deltasByBaseId.containsKey(baseId) && store.has(baseId)) {
-          pack.getStoredBases().add(baseId);
+      for (Iterator<ObjectId> baseIds = pending.listBaseIds(); baseIds.hasNext(); ) {
+        ObjectId baseId = baseIds.next();
+        if (store.has(baseId)) {
+          pack.addStoredBase(baseId);
           try (ObjectStream base = store.open(baseId).openStream()) {
-            resolveFrom(
-                baseId,
-                base.getType(),
-                base.getSize(),
-                base,
-                deltasByBaseId.removeAll(baseId).iterator());
+            resolveFrom(baseId, base.getType(), base.getSize(), base, pending.takeDeltas(baseId));
           }
         }
       }
     } finally {
       bases.forEach(base -> base.content().close());
     }
-    if (!deltasByBaseId.isEmpty()) {
-      throw new CorruptDataException(
-          "delta base %s is missing", deltasByBaseId.keySet().iterator().next().name());
-    }
-    if (!deltasByBaseOffset.isEmpty()) {
-      throw new CorruptDataException(
-          "no delta base starts at offset %d", deltasByBaseOffset.keySet().iterator().next());
-    }
+    pending.requireNoneLeft();
     if (pack.getStoredBases().stream().anyMatch(id -> pack.find(id) != null)) {
       requireBoundedChains();
     }
@@ -143,10 +124,10 @@ final class DeltaResolver {
     }
     Spool content = spool(result, size);
     try {
-      var object =
-          new StagedObject(identify(base.type(), content), base.type(), size, range, base.id());
-      pack.add(object);
-      return new Base(object, base.type(), content, base.depth() + 1, takeDeltas(object));
+      var object = new StagedObject(identify(base.type(), content), base.type(), range, base.id());
+      pack.add(object, size);
+      return new Base(
+          object.id(), base.type(), content, base.depth() + 1, pending.takeDeltas(object));
     } catch (IOException | RuntimeException e) {
       content.close();
       throw e;
@@ -176,8 +157,8 @@ final class DeltaResolver {
     for (StagedObject object : pack.getObjects()) {
       int depth = 0;
       for (StagedObject link = object;
-          link != null && link.baseId != null;
-          link = pack.find(link.baseId)) {
+          link != null && link.baseId() != null;
+          link = pack.find(link.baseId())) {
         requireDepth(++depth);
       }
     }
@@ -190,12 +171,6 @@ final class DeltaResolver {
     }
   }
 
-  private Iterator<EntryRange> takeDeltas(StagedObject base) {
-    return Iterators.concat(
-        deltasByBaseOffset.removeAll(base.getOffset()).iterator(),
-        deltasByBaseId.removeAll(base).iterator());
-  }
-
   private InputStream inflate(long offset) throws IOException {
     return StoredEntry.read(pack, offset).inflate(inflater);
   }
@@ -205,7 +180,7 @@ final class DeltaResolver {
     int heapBytes = inMemory ? (int) size : 0;
     pack.getTask().getWorkingSet().addObject(heapBytes);
     reservation.growTo(baseBytes);
-    Spool spool = disk.newSpool(size, heapBytes);
+    Spool spool = pack.getDisk().newSpool(size, heapBytes);
     try {
       spool.append(content, size);
       return spool;

@@ -48,7 +48,8 @@ final class ObjectValidator {
   private final Set<ObjectId> gitmodulesIds = new HashSet<>();
 
   /** Checks a commit, tree or tag, and passes its referents to {@code visitor}. */
-  void validate(ObjectId id, int type, byte[] content, Referents.Visitor visitor) {
+  void validate(ObjectId id, int type, byte[] content, Referents.Visitor visitor)
+      throws IOException {
     try {
       checker.check(id, type, content);
       if (type == OBJ_TREE) {
@@ -98,7 +99,7 @@ final class ObjectValidator {
     }
   }
 
-  private void collectGitmodules(byte[] tree) throws CorruptObjectException {
+  private void collectGitmodules(byte[] tree) throws IOException {
     for (GitmoduleEntry entry : checker.getGitsubmodules()) {
       Referents.visitAll(
           OBJ_TREE,

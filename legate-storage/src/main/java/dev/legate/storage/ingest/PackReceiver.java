@@ -20,7 +20,7 @@ import org.eclipse.jgit.util.sha1.Sha1CollisionException;
 
 /**
  * Reads a pack into a {@link StagedPack}. Whole objects are hashed as they arrive and deltas are
- * resolved afterwards. Memory grows with the number of objects, never with their sizes.
+ * resolved afterwards. The heap that it needs grows with neither their number nor their sizes.
  */
 public final class PackReceiver {
 
@@ -67,6 +67,7 @@ public final class PackReceiver {
       throws IOException {
 
     try (var inflater = new Inflater();
+        var deltas = new PendingDeltas(pack.getDisk());
         Reservation reservation = pack.getTask().newReservation()) {
       var receiver =
           new PackReceiver(
@@ -75,8 +76,8 @@ public final class PackReceiver {
               inflater,
               reservation,
               listener);
-      var resolver = new DeltaResolver(pack, pack.getDisk(), inflater, receiver.hasher, listener);
-      receiver.readEntries(resolver);
+      var resolver = new DeltaResolver(pack, deltas, inflater, receiver.hasher, listener);
+      receiver.readEntries(deltas);
       resolver.resolveAll(store);
 
     } catch (CorruptDataException | Sha1CollisionException e) {
@@ -93,14 +94,14 @@ public final class PackReceiver {
     }
   }
 
-  private void readEntries(DeltaResolver resolver) throws IOException {
+  private void readEntries(PendingDeltas deltas) throws IOException {
     for (long remaining = readHeader(); remaining > 0; remaining--) {
       long offset = input.beginEntry();
       EntryHeader header = EntryHeader.parse(input);
       inflater.reset();
       if (header.isDelta()) {
         inflate(header.inflatedSize(), OutputStream.nullOutputStream(), 0);
-        resolver.addDelta(header, input.endEntry(offset));
+        deltas.addDelta(header, input.endEntry(offset));
       } else {
         readWholeObject(offset, header.type(), header.inflatedSize());
       }
@@ -136,7 +137,7 @@ public final class PackReceiver {
       id = hasher.finish();
       listener.onObject(id, type, content);
     }
-    pack.add(new StagedObject(id, type, size, input.endEntry(offset), null));
+    pack.add(new StagedObject(id, type, input.endEntry(offset), null), size);
   }
 
   private void inflate(long expectedSize, OutputStream output, int heapBytesPerByte)

@@ -6,9 +6,9 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
@@ -31,14 +31,13 @@ public final class Referents {
      * @param id is overwritten after the call
      * @param mode the file mode of a tree entry, otherwise 0
      */
-    void visit(AnyObjectId id, int type, int mode);
+    void visit(AnyObjectId id, int type, int mode) throws IOException;
   }
 
   private Referents() {}
 
   /** Visits every referent except submodule commits, which belong to other repositories. */
-  public static void visitAll(int type, byte[] content, Visitor visitor)
-      throws CorruptObjectException {
+  public static void visitAll(int type, byte[] content, Visitor visitor) throws IOException {
     switch (type) {
       case OBJ_COMMIT -> visitCommit(content, visitor);
       case OBJ_TREE -> visitTree(content, visitor);
@@ -48,13 +47,13 @@ public final class Referents {
   }
 
   /** Returns the referents of a stored object that is not a blob. */
-  public static List<ObjectId> list(ObjectLoader object) throws CorruptObjectException {
+  public static List<ObjectId> list(ObjectLoader object) throws IOException {
     List<ObjectId> ids = new ArrayList<>();
     visitAll(object.getType(), object.getCachedBytes(), (id, _, _) -> ids.add(id.copy()));
     return ids;
   }
 
-  private static void visitCommit(byte[] content, Visitor visitor) {
+  private static void visitCommit(byte[] content, Visitor visitor) throws IOException {
     var id = new MutableObjectId();
     int position = ObjectChecker.tree.length;
     id.fromString(content, position);
@@ -67,7 +66,7 @@ public final class Referents {
     }
   }
 
-  private static void visitTree(byte[] content, Visitor visitor) {
+  private static void visitTree(byte[] content, Visitor visitor) throws IOException {
     var id = new MutableObjectId();
     int position = 0;
     while (position < content.length) {
@@ -87,7 +86,7 @@ public final class Referents {
     }
   }
 
-  private static void visitTag(byte[] content, Visitor visitor) throws CorruptObjectException {
+  private static void visitTag(byte[] content, Visitor visitor) throws IOException {
     ObjectId id = ObjectId.fromString(content, ObjectChecker.object.length);
     var position = new MutableInteger();
     position.value = ObjectChecker.object.length + HEX_LINE_BYTES + ObjectChecker.type.length;

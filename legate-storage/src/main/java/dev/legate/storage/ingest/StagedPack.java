@@ -1,5 +1,8 @@
 package dev.legate.storage.ingest;
 
+import static java.util.Objects.requireNonNull;
+import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.core.proto.InlineObject;
@@ -22,16 +25,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectIdOwnerMap;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -46,35 +47,35 @@ public final class StagedPack implements Pack, AutoCloseable {
   private static final int MAX_INLINE_OBJECT_COUNT = 2048;
   private static final long MAX_INLINE_INFLATED_BYTES = PackFormat.MAX_IN_MEMORY_BYTES;
 
-  /** An inline pack is copied into its command, its Raft entry and the messages to followers. */
-  private static final int INLINE_COPY_COUNT = 6;
+  /** An inline pack is copied into its command and its Raft entry. */
+  private static final int INLINE_COPY_COUNT = 3;
 
-  private static final int HEAP_BYTES_PER_OBJECT = 120;
+  private static final int HEAP_BYTES_PER_STORED_BASE = 88;
 
   private final ObjectSource source;
-  private final Reservation objectMemory;
+  private final Reservation baseMemory;
   private final Reservation bufferMemory;
   private final Object cacheKey = new Object();
   private final Spool data;
-  private final ObjectIdOwnerMap<StagedObject> objectsById = new ObjectIdOwnerMap<>();
 
   /** A delta follows its base, unless the base is also in the store. */
-  private final List<StagedObject> objects = new ArrayList<>();
+  private final ObjectIdTable objects;
 
   private final Set<ObjectId> storedBases = new LinkedHashSet<>();
   private long inflatedBytes;
 
   public StagedPack(ObjectSource source) {
     this.source = source;
-    objectMemory = source.getTask().newReservation();
+    objects = new ObjectIdTable(source.disk(), StagedObject.RECORD_BYTES);
+    baseMemory = source.getTask().newReservation();
     bufferMemory = source.getTask().newReservation();
     this.data = source.disk().newSpool(4 << 10, MAX_INLINE_PACK_BYTES);
   }
 
   @Override
   public long findOffset(AnyObjectId id) {
-    StagedObject object = objectsById.get(id);
-    return object == null ? -1 : object.getOffset();
+    int index = objects.findIndex(id);
+    return index < 0 ? -1 : objects.records.getLong(index, PackFiles.OFFSET_FIELD);
   }
 
   @Override
@@ -98,33 +99,35 @@ public final class StagedPack implements Pack, AutoCloseable {
     PackFormat.deflate(content, output);
     var range =
         new StagedObject.EntryRange(offset, data.size(), (int) output.getChecksum().getValue());
-    add(new StagedObject(id, type, size, range, null));
+    add(new StagedObject(id, type, range, null), size);
   }
 
   /** Copies the entry of an object that {@link #append} added. */
   public void copyEntry(ObjectId id, OutputStream output) throws IOException {
-    StagedObject object = objectsById.get(id);
-    data.openRange(object.getOffset(), object.endOffset).transferTo(output);
+    StagedObject.EntryRange range = requireNonNull(find(id)).range();
+    data.openRange(range.offset(), range.endOffset()).transferTo(output);
   }
 
   /** Adds the objects to {@code payload}: inline if they are few and small, otherwise as a file. */
   public void addTo(ObjectPayload.Builder payload) throws IOException {
     if (data.size() > MAX_INLINE_PACK_BYTES
-        || objects.size() > MAX_INLINE_OBJECT_COUNT
+        || objects.records.size() > MAX_INLINE_OBJECT_COUNT
         || inflatedBytes > MAX_INLINE_INFLATED_BYTES) {
       payload.addFiles(PackFiles.toStoredFile(publish()));
       return;
     }
-    for (StagedObject object : objects) {
-      StoredEntry entry = StoredEntry.read(this, object.getOffset());
+    for (StagedObject object : getObjects()) {
+      StoredEntry entry = StoredEntry.read(this, object.range().offset());
       byte[] deflated =
-          data.readBytes(entry.dataOffset(), (int) (object.endOffset - entry.dataOffset()));
+          data.readBytes(
+              entry.dataOffset(), (int) (object.range().endOffset() - entry.dataOffset()));
       payload.addObjects(
           InlineObject.newBuilder()
-              .setId(RawIds.encode(object))
-              .setType(object.getType())
+              .setId(RawIds.encode(object.id()))
+              .setType(object.type())
               .setInflatedSize(entry.header().inflatedSize())
-              .setBaseId(object.baseId == null ? ByteString.EMPTY : RawIds.encode(object.baseId))
+              .setBaseId(
+                  object.baseId() == null ? ByteString.EMPTY : RawIds.encode(object.baseId()))
               .setDeflated(UnsafeByteOperations.unsafeWrap(deflated)));
     }
   }
@@ -133,7 +136,7 @@ public final class StagedPack implements Pack, AutoCloseable {
   public PackInfo publish() throws IOException {
     try (ObjectReader store = source.newReader()) {
       for (ObjectId baseId : storedBases) {
-        if (!objectsById.contains(baseId)) {
+        if (objects.findIndex(baseId) < 0) {
           ObjectLoader base = store.open(baseId);
           try (InputStream content = base.openStream()) {
             append(baseId, base.getType(), base.getSize(), content);
@@ -141,18 +144,19 @@ public final class StagedPack implements Pack, AutoCloseable {
         }
       }
     }
-    data.overwrite(0, PackFormat.encodePackHeader(objects.size()));
+    data.overwrite(0, PackFormat.encodePackHeader(objects.records.size()));
     MessageDigest trailer = Constants.newMessageDigest();
     data.openRange(0, data.size())
         .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), trailer));
     data.write(trailer.digest());
-    return PackFiles.publish(source, data, objects);
+    return PackFiles.publish(source, PackInfo.Kind.RECEIVED, data, objects.records);
   }
 
   @Override
   public void close() {
-    objectMemory.close();
+    baseMemory.close();
     bufferMemory.close();
+    objects.close();
     data.close();
   }
 
@@ -165,25 +169,40 @@ public final class StagedPack implements Pack, AutoCloseable {
     return source.getTask();
   }
 
-  void add(StagedObject object) throws CorruptDataException {
-    if (objectsById.contains(object)) {
-      throw new CorruptDataException("object %s occurs twice", object.name());
+  void add(StagedObject object, long size) throws IOException {
+    if (objects.findIndex(object.id()) >= 0) {
+      throw new CorruptDataException("object %s occurs twice", object.id().name());
     }
-    objectMemory.add(HEAP_BYTES_PER_OBJECT);
-    objectsById.add(object);
-    objects.add(object);
-    inflatedBytes += object.getFullSize();
+    object.writeRecord(objects.records, objects.addRecord(object.id()));
+    inflatedBytes += size;
   }
 
   @Nullable StagedObject find(AnyObjectId id) {
-    return objectsById.get(id);
+    int index = objects.findIndex(id);
+    return index < 0 ? null : StagedObject.readRecord(objects.records, index);
   }
 
-  List<StagedObject> getObjects() {
-    return objects;
+  /** Returns the object's type, or {@code OBJ_BAD} if this pack lacks it. */
+  int findType(AnyObjectId id) {
+    int index = objects.findIndex(id);
+    return index < 0 ? OBJ_BAD : StagedObject.readType(objects.records, index);
   }
 
-  /** Returns the mutable set of delta bases that were read from the store. */
+  /** Returns a view of the objects that have been added so far. */
+  Iterable<StagedObject> getObjects() {
+    int count = objects.records.size();
+    return () ->
+        IntStream.range(0, count)
+            .mapToObj(index -> StagedObject.readRecord(objects.records, index))
+            .iterator();
+  }
+
+  void addStoredBase(ObjectId id) {
+    baseMemory.add(HEAP_BYTES_PER_STORED_BASE);
+    storedBases.add(id);
+  }
+
+  /** Returns the delta bases that were read from the store. */
   Set<ObjectId> getStoredBases() {
     return storedBases;
   }

@@ -61,6 +61,10 @@ public final class Disk {
     return newSpool(0, 0);
   }
 
+  public RecordTable newRecordTable(int recordBytes) {
+    return new RecordTable(this, admission.getCurrentTask().newReservation(), recordBytes);
+  }
+
   public Path newTemporaryPath() {
     return temporaryDirectory.resolve(temporaryFileCount.incrementAndGet() + ".tmp");
   }

@@ -3,6 +3,8 @@ package dev.legate.storage.pack;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.PagedFile;
 import dev.legate.storage.io.RandomAccessBytes;
+import dev.legate.storage.proto.BitmapDirectory;
+import dev.legate.storage.proto.PackInfo;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -23,6 +25,7 @@ final class IndexedPack {
   final SegmentReverseIndex reverseIndex;
   private final int heapBytes;
   private @Nullable PackBitmapIndex bitmaps;
+  private @Nullable BitmapDirectory bitmapDirectory;
 
   IndexedPack(Path path, long fileSize) throws IOException {
     this.path = path;
@@ -39,7 +42,11 @@ final class IndexedPack {
               : map(path, footer.packSize(), size);
       index = new SegmentPackIndex(indexes.asSlice(0, footer.indexSize()));
       reverseIndex = new SegmentReverseIndex(index, indexes.asSlice(footer.indexSize()));
-      heapBytes = (indexes.isMapped() ? MIN_MAPPED_BYTES : size) + 2 * footer.bitmapSize();
+      // Bitmaps for several packs are read on demand.
+      heapBytes =
+          footer.kind() == PackInfo.Kind.BITMAPS_VALUE
+              ? MIN_MAPPED_BYTES
+              : Math.min(size, MIN_MAPPED_BYTES) + 2 * footer.bitmapSize();
     }
   }
 
@@ -50,15 +57,28 @@ final class IndexedPack {
   synchronized PackBitmapIndex loadBitmaps(RandomAccessBytes file) throws IOException {
     if (bitmaps == null) {
       long start = footer.getBitmapStart();
-      long end = start + footer.bitmapSize();
-      if (PackFooter.computeCrc(file, start, end) != footer.bitmapCrc()) {
-        throw new CorruptDataException("bitmap checksum mismatch in %s", path.getFileName());
-      }
+      long end = verifyBitmapSection(file);
       bitmaps =
           PackBitmapIndex.read(
               new BufferedInputStream(file.openRange(start, end)), index, reverseIndex);
     }
     return bitmaps;
+  }
+
+  synchronized BitmapDirectory loadBitmapDirectory(RandomAccessBytes file) throws IOException {
+    if (bitmapDirectory == null) {
+      bitmapDirectory = MultiPackBitmaps.readDirectory(file, verifyBitmapSection(file));
+    }
+    return bitmapDirectory;
+  }
+
+  /** Returns the offset at which the section ends. */
+  private long verifyBitmapSection(RandomAccessBytes file) throws IOException {
+    long end = footer.getBitmapStart() + footer.bitmapSize();
+    if (PackFooter.computeCrc(file, footer.getBitmapStart(), end) != footer.bitmapCrc()) {
+      throw new CorruptDataException("bitmap checksum mismatch in %s", path.getFileName());
+    }
+    return end;
   }
 
   private static MemorySegment map(Path path, long start, long size) throws IOException {

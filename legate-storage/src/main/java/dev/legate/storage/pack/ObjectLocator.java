@@ -104,20 +104,17 @@ final class ObjectLocator implements Closeable {
     return matches;
   }
 
-  /** Returns the pack that has bitmaps, open so that a repack cannot take it away. */
-  @Nullable PackHandle openBitmapPack() throws IOException {
-    for (PackHandle pack : getPacks()) {
-      if (pack.indexes.footer.bitmapSize() > 0) {
-        try {
-          var _ = pack.getData();
-          return pack;
-        } catch (NoSuchFileException e) {
-          refreshOrThrow(e);
-          return openBitmapPack();
-        }
+  /** Returns the current packs, open so that a repack cannot take them away. */
+  List<PackHandle> openPacks() throws IOException {
+    try {
+      for (PackHandle pack : getPacks()) {
+        var _ = pack.getData();
       }
+      return packs;
+    } catch (NoSuchFileException e) {
+      refreshOrThrow(e);
+      return openPacks();
     }
-    return null;
   }
 
   /** Loads the current manifest and returns whether its packs differ from the previous ones. */

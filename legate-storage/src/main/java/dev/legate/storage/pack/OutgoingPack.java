@@ -1,9 +1,11 @@
 package dev.legate.storage.pack;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.googlecode.javaewah.EWAHCompressedBitmap;
-import com.googlecode.javaewah.IntIterator;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.RecordTable;
+import dev.legate.storage.io.Spool;
+import dev.legate.storage.proto.PackInfo;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.BitSet;
@@ -12,13 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.eclipse.jgit.internal.storage.file.BitmapIndexImpl;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.AnyObjectId;
-import org.eclipse.jgit.lib.BitmapIndex.BitmapBuilder;
-import org.eclipse.jgit.lib.BitmapObject;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
-/** The objects that a fetch will send. An object in a stored pack costs one bit of memory. */
+/** The objects to copy into a new pack. An object in a stored pack costs one bit of memory. */
 public final class OutgoingPack {
   private final TieredObjectReader reader;
 
@@ -32,6 +33,18 @@ public final class OutgoingPack {
   public OutgoingPack(TieredObjectReader reader, Predicate<ObjectId> isThinBase) {
     this.reader = reader;
     this.isThinBase = isThinBase;
+  }
+
+  /** Returns a self-contained pack of those of {@code ids} that are not pruned. */
+  public static OutgoingPack ofUnpruned(TieredObjectReader reader, Iterable<ObjectId> ids)
+      throws IOException {
+    var pack = new OutgoingPack(reader, _ -> false);
+    for (ObjectId id : ids) {
+      if (reader.has(id)) {
+        pack.add(id);
+      }
+    }
+    return pack;
   }
 
   public boolean contains(AnyObjectId id) {
@@ -57,24 +70,18 @@ public final class OutgoingPack {
     return true;
   }
 
-  /** Adds the objects of a bitmap from the reader's index. Call it before any other addition. */
-  public void addAll(BitmapBuilder bitmap) throws IOException {
-    PackHandle pack = reader.getBitmapPack();
-    BitSet ranks = getRanks(pack);
-    EWAHCompressedBitmap newerObjects = new EWAHCompressedBitmap();
-    for (IntIterator positions = bitmap.retrieveCompressed().intIterator(); positions.hasNext(); ) {
-      int position = positions.next();
-      if (position < pack.getObjectCount()) {
-        ranks.set(position);
-      } else {
-        newerObjects.set(position);
+  /** Adds a set from the same reader. Call it before any other addition. */
+  public void addAll(ObjectSet objects) {
+    int start = 0;
+    for (PackHandle pack : objects.packs.packs()) {
+      int end = start + (int) pack.getObjectCount();
+      BitSet ranks = objects.positions.get(start, end);
+      if (!ranks.isEmpty()) {
+        ranksByPack.put(pack, ranks);
       }
+      start = end;
     }
-    for (BitmapObject object :
-        new BitmapIndexImpl.CompressedBitmap(
-            newerObjects, (BitmapIndexImpl) bitmap.getBitmapIndex())) {
-      add(object.getObjectId());
-    }
+    hotIds.addAll(objects.unpackedIds);
   }
 
   public int countObjects() {
@@ -83,10 +90,33 @@ public final class OutgoingPack {
 
   /** Writes a Git pack, and does not flush. */
   public void writeTo(OutputStream output, boolean allowsOffsetDeltas) throws IOException {
+    copyEntries(output, allowsOffsetDeltas, null);
+  }
+
+  /** Writes a durable stored pack, through the stream that {@code throttle} returns. */
+  public PackInfo publish(PackInfo.Kind kind, UnaryOperator<OutputStream> throttle)
+      throws IOException {
+    ObjectSource source = reader.getSource();
+    try (Spool file = source.disk().newFileSpool();
+        RecordTable entries = source.disk().newRecordTable(PackFiles.ENTRY_BYTES)) {
+      var output = new BufferedOutputStream(throttle.apply(file), 64 << 10);
+      copyEntries(output, /* allowsOffsetDeltas= */ true, entries);
+      output.flush();
+      return PackFiles.publish(source, kind, file, entries);
+    }
+  }
+
+  private void copyEntries(
+      OutputStream output, boolean allowsOffsetDeltas, @Nullable RecordTable entries)
+      throws IOException {
     // Git rejects a pack whose deltas form a cycle, even if it has one of the objects.
     PackCopier copier =
         new PackCopier(
-            reader, id -> isThinBase.test(id) && !contains(id), allowsOffsetDeltas, output);
+            reader,
+            id -> isThinBase.test(id) && !contains(id),
+            allowsOffsetDeltas,
+            output,
+            entries);
     try {
       copier.writeHeader(countObjects());
       for (Map.Entry<PackHandle, BitSet> selection : ranksByPack.entrySet()) {

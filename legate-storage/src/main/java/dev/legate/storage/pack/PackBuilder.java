@@ -7,6 +7,7 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -94,23 +95,32 @@ public final class PackBuilder implements AutoCloseable {
     return writer.getObjectCount() == 0;
   }
 
-  /** Writes a plain Git pack. */
-  public void writeTo(OutputStream output) throws IOException {
-    writer.writePack(monitor, monitor, output);
-  }
-
   /** Writes a durable stored pack, through the stream that {@code throttle} returns. */
   public PackInfo publish(PackInfo.Kind kind, UnaryOperator<OutputStream> throttle)
       throws IOException {
     try (Spool file = source.disk().newFileSpool()) {
-      writeTo(throttle.apply(file));
-      var index = new ByteArrayOutputStream();
-      writer.writeIndex(index);
-      var bitmaps = new ByteArrayOutputStream();
-      if (writer.prepareBitmapIndex(monitor)) {
-        writer.writeBitmapIndex(new PackBitmapIndexWriterV1(bitmaps));
-      }
-      return PackFiles.publish(source, kind, file, index.toByteArray(), bitmaps.toByteArray());
+      writer.writePack(monitor, monitor, throttle.apply(file));
+      return PackFiles.publish(
+          source,
+          kind,
+          file,
+          (int) writer.getObjectCount(),
+          this::appendIndexes,
+          this::appendBitmaps);
+    }
+  }
+
+  private void appendIndexes(Spool file) throws IOException {
+    var output = new ByteArrayOutputStream();
+    writer.writeIndex(output);
+    byte[] index = output.toByteArray();
+    file.write(index);
+    file.write(SegmentReverseIndex.encode(new SegmentPackIndex(MemorySegment.ofArray(index))));
+  }
+
+  private void appendBitmaps(Spool file) throws IOException {
+    if (writer.prepareBitmapIndex(monitor)) {
+      writer.writeBitmapIndex(new PackBitmapIndexWriterV1(file));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
 
 import com.google.common.io.CountingOutputStream;
 import dev.legate.storage.io.PagedFile;
+import dev.legate.storage.io.RecordTable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -13,13 +14,13 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one Git pack by copying stored entries, in the order of their files. A delta whose base
@@ -30,34 +31,31 @@ import org.eclipse.jgit.lib.ObjectId;
  */
 final class PackCopier {
   private static final int MAX_BUFFER_BYTES = 64 << 10;
-  private static final int HEAP_BYTES_PER_RUN = 80;
-
-  /** Adjacent entries that are all {@code shift} bytes later in the output than in their file. */
-  private static final class Run {
-    final long shift;
-    long endOffset;
-
-    Run(long shift) {
-      this.shift = shift;
-    }
-  }
 
   private final TieredObjectReader reader;
+  private final @Nullable RecordTable entries;
+  private final CRC32 entryCrc = new CRC32();
   private final boolean allowsOffsetDeltas;
   private final MessageDigest digest = Constants.newMessageDigest();
   private final CountingOutputStream output;
   private Predicate<ObjectId> isAvailableBase;
   private byte[] buffer = new byte[0];
 
+  /** {@code entries}, if present, gets a record for each entry that {@link PackFiles} can index. */
   PackCopier(
       TieredObjectReader reader,
       Predicate<ObjectId> isAtClient,
       boolean allowsOffsetDeltas,
-      OutputStream output) {
+      OutputStream output,
+      @Nullable RecordTable entries) {
+    this.entries = entries;
     this.reader = reader;
     this.isAvailableBase = isAtClient;
     this.allowsOffsetDeltas = allowsOffsetDeltas;
-    this.output = new CountingOutputStream(new DigestOutputStream(output, digest));
+    this.output =
+        new CountingOutputStream(
+            new DigestOutputStream(
+                entries == null ? output : new CheckedOutputStream(output, entryCrc), digest));
   }
 
   void writeHeader(int objectCount) throws IOException {
@@ -67,43 +65,41 @@ final class PackCopier {
   void copyEntries(PackHandle pack, BitSet ranks) throws IOException {
     isAvailableBase = isAvailableBase.or(id -> pack.isAmong(id, ranks));
     reader.reserveHeap(ranks.size() / Byte.SIZE);
-    if (allowsOffsetDeltas && ranks.cardinality() == pack.getObjectCount()) {
+    if (entries == null && allowsOffsetDeltas && ranks.cardinality() == pack.getObjectCount()) {
       pack.copyAllEntries(output, getBuffer(pack.info.getSize()));
       return;
     }
     reader.reserveHeap(PagedFile.estimateHeapBytes(pack.info.getSize(), ranks.cardinality()));
-    NavigableMap<Long, Run> runsByOffset = new TreeMap<>();
-    Run run = new Run(0);
-    for (int rank = ranks.nextSetBit(0); rank >= 0; rank = ranks.nextSetBit(rank + 1)) {
-      StoredEntry entry = StoredEntry.read(pack, pack.getOffset(rank));
-      long shift = output.getCount() - entry.offset();
-      if (entry.offset() != run.endOffset || shift != run.shift) {
-        reader.reserveHeap(HEAP_BYTES_PER_RUN);
-        run = new Run(shift);
-        runsByOffset.put(entry.offset(), run);
+    try (var offsets = new OffsetMap(reader.getSource().disk())) {
+      for (int rank = ranks.nextSetBit(0); rank >= 0; rank = ranks.nextSetBit(rank + 1)) {
+        copyEntry(pack, rank, offsets);
       }
-      run.endOffset = pack.getOffset(rank + 1);
-      EntryHeader header = entry.header();
-      if (header.type() == OBJ_OFS_DELTA) {
-        long baseOffset = entry.offset() - header.baseDistance();
-        Map.Entry<Long, Run> baseRun =
-            allowsOffsetDeltas ? runsByOffset.floorEntry(baseOffset) : null;
-        header =
-            baseRun != null && baseOffset < baseRun.getValue().endOffset
-                ? new EntryHeader(
-                    OBJ_OFS_DELTA,
-                    header.inflatedSize(),
-                    header.baseDistance() + shift - baseRun.getValue().shift,
-                    null)
-                : new EntryHeader(
-                    OBJ_REF_DELTA, header.inflatedSize(), 0, pack.getIdAt(baseOffset));
-      }
-      if (canReuse(header)) {
-        output.write(header.encode());
-        pack.copyEntryData(entry, rank, output, getBuffer(run.endOffset - entry.offset()));
-      } else {
-        reader.writeWholeEntry(pack.getIdAt(entry.offset()), output);
-      }
+    }
+  }
+
+  private void copyEntry(PackHandle pack, int rank, OffsetMap offsets) throws IOException {
+    StoredEntry entry = StoredEntry.read(pack, pack.getOffset(rank));
+    long endOffset = pack.getOffset(rank + 1);
+    long outputOffset = beginEntry();
+    EntryHeader header = entry.header();
+    if (header.type() == OBJ_OFS_DELTA) {
+      long baseOffset = entry.offset() - header.baseDistance();
+      long baseOutputOffset = allowsOffsetDeltas ? offsets.findOutputOffset(baseOffset) : -1;
+      header =
+          baseOutputOffset >= 0
+              ? new EntryHeader(
+                  OBJ_OFS_DELTA, header.inflatedSize(), outputOffset - baseOutputOffset, null)
+              : new EntryHeader(OBJ_REF_DELTA, header.inflatedSize(), 0, pack.getIdAt(baseOffset));
+    }
+    offsets.addEntry(entry.offset(), endOffset, outputOffset);
+    if (canReuse(header)) {
+      output.write(header.encode());
+      pack.copyEntryData(entry, rank, output, getBuffer(endOffset - entry.offset()));
+    } else {
+      reader.writeWholeEntry(pack.getIdAt(entry.offset()), output);
+    }
+    if (entries != null) {
+      recordEntry(entries, pack.indexes.reverseIndex.findObjectByPosition(rank), outputOffset);
     }
   }
 
@@ -123,7 +119,11 @@ final class PackCopier {
         if (baseId != null && unvisited.remove(baseId)) {
           chain.push(baseId);
         } else {
+          long outputOffset = beginEntry();
           copyHotObject(chain.element(), entry);
+          if (entries != null) {
+            recordEntry(entries, chain.element(), outputOffset);
+          }
           written.add(chain.pop());
         }
       }
@@ -142,6 +142,19 @@ final class PackCopier {
     } else {
       reader.writeWholeEntry(id, output);
     }
+  }
+
+  /** Returns the offset of the entry that starts with the next byte. */
+  private long beginEntry() {
+    entryCrc.reset();
+    return output.getCount();
+  }
+
+  private void recordEntry(RecordTable records, ObjectId id, long offset) throws IOException {
+    int index = records.appendRecords(1);
+    records.putId(index, 0, id);
+    records.putLong(index, PackFiles.OFFSET_FIELD, offset);
+    records.putInt(index, PackFiles.CRC_FIELD, (int) entryCrc.getValue());
   }
 
   private boolean canReuse(EntryHeader header) {

@@ -1,56 +1,68 @@
 package dev.legate.storage.pack;
 
+import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.io.RecordTable;
 import dev.legate.storage.io.Spool;
 import dev.legate.storage.proto.PackInfo;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import org.eclipse.jgit.internal.storage.file.BasePackIndexWriter;
-import org.eclipse.jgit.transport.PackedObjectInfo;
 
 /** Turns a complete Git pack in a spool into a durable stored pack; see {@link PackFooter}. */
 public final class PackFiles {
   static final int INDEX_VERSION = 2;
 
-  private PackFiles() {}
+  /** The record of a pack's entry has the object's ID, then these fields, and may have more. */
+  public static final int OFFSET_FIELD = OBJECT_ID_LENGTH;
 
-  /** Indexes and publishes a pack whose entries, in any order, are {@code objects}. */
-  public static PackInfo publish(
-      ObjectSource source, Spool pack, List<? extends PackedObjectInfo> objects)
-      throws IOException {
-    List<PackedObjectInfo> sorted = new ArrayList<>(objects);
-    Collections.sort(sorted);
-    var index = new ByteArrayOutputStream();
-    byte[] trailer =
-        pack.readBytes(pack.size() - PackFormat.TRAILER_BYTES, PackFormat.TRAILER_BYTES);
-    BasePackIndexWriter.createVersion(index, INDEX_VERSION).write(sorted, trailer);
-    return publish(source, PackInfo.Kind.RECEIVED, pack, index.toByteArray(), new byte[0]);
+  public static final int CRC_FIELD = OFFSET_FIELD + Long.BYTES;
+  static final int ENTRY_BYTES = CRC_FIELD + Integer.BYTES;
+
+  /** Appends one part of a stored pack. */
+  interface Section {
+    Section EMPTY = _ -> {};
+
+    void appendTo(Spool file) throws IOException;
   }
 
+  private PackFiles() {}
+
+  /** Indexes and publishes a pack, given the records of its {@code entries} in any order. */
+  public static PackInfo publish(
+      ObjectSource source, PackInfo.Kind kind, Spool pack, RecordTable entries) throws IOException {
+    return publish(
+        source,
+        kind,
+        pack,
+        entries.size(),
+        new PackIndexWriter(source, entries)::appendIndexes,
+        Section.EMPTY);
+  }
+
+  /** {@code indexes} are the index and the reverse index. */
   static PackInfo publish(
-      ObjectSource source, PackInfo.Kind kind, Spool file, byte[] indexBytes, byte[] bitmaps)
+      ObjectSource source,
+      PackInfo.Kind kind,
+      Spool file,
+      int objectCount,
+      Section indexes,
+      Section bitmaps)
       throws IOException {
     long packSize = file.size();
-    var index = new SegmentPackIndex(MemorySegment.ofArray(indexBytes));
-    byte[] reverseIndex = SegmentReverseIndex.encode(index);
-    file.write(indexBytes);
-    file.write(reverseIndex);
+    indexes.appendTo(file);
     long bitmapStart = file.size();
-    file.write(bitmaps);
+    bitmaps.appendTo(file);
+    int reverseIndexSize = objectCount * Integer.BYTES;
     var footer =
         new PackFooter(
             packSize,
             kind.getNumber(),
-            indexBytes.length,
-            reverseIndex.length,
-            bitmaps.length,
+            Math.toIntExact(bitmapStart - packSize) - reverseIndexSize,
+            reverseIndexSize,
+            Math.toIntExact(file.size() - bitmapStart),
             PackFooter.computeCrc(
                 file, PackFormat.HEADER_BYTES, packSize - PackFormat.TRAILER_BYTES),
             PackFooter.computeCrc(file, packSize, bitmapStart),
@@ -65,7 +77,7 @@ public final class PackFiles {
         .setKind(kind)
         .setSha256(sha256)
         .setSize(file.size())
-        .setObjectCount(index.getObjectCount())
+        .setObjectCount(objectCount)
         .build();
   }
 

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.util.RawParseUtils;
 
 /** Constants and encoders of Git's pack format, version 2. */
 public final class PackFormat {
@@ -35,6 +36,14 @@ public final class PackFormat {
   /** Returns the bytes that precede an object's content in the computation of its ID. */
   public static byte[] encodeHashPrefix(int type, long size) {
     return (Constants.typeString(type) + ' ' + size + '\0').getBytes(US_ASCII);
+  }
+
+  /** Returns epoch seconds. JGit's commit time has 32 bits and overflows in 2038. */
+  public static long parseCommitTime(byte[] commit) {
+    int nameIndex = RawParseUtils.committer(commit, 0);
+    return nameIndex < 0
+        ? 0
+        : RawParseUtils.parseLongBase10(commit, RawParseUtils.nextLF(commit, nameIndex, '>'), null);
   }
 
   /** Compresses for speed, because a push or a shard is waiting. */

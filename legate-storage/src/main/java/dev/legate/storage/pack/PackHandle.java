@@ -12,16 +12,13 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 import org.eclipse.jgit.internal.storage.file.PackBitmapIndex;
-import org.eclipse.jgit.internal.storage.pack.CachedPack;
-import org.eclipse.jgit.internal.storage.pack.ObjectToPack;
 import org.eclipse.jgit.internal.storage.pack.PackOutputStream;
-import org.eclipse.jgit.internal.storage.pack.StoredObjectRepresentation;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's access to a stored pack. Once open, it outlives the deletion of the file. */
-final class PackHandle extends CachedPack implements Pack, Closeable {
+final class PackHandle implements Pack, Closeable {
   final PackInfo info;
   final IndexedPack indexes;
   private @Nullable PagedFile file;
@@ -49,14 +46,8 @@ final class PackHandle extends CachedPack implements Pack, Closeable {
     return info.getSha256();
   }
 
-  @Override
-  public long getObjectCount() {
+  long getObjectCount() {
     return indexes.index.getObjectCount();
-  }
-
-  @Override
-  public boolean hasObject(ObjectToPack object, StoredObjectRepresentation representation) {
-    return findOffset(object) >= 0;
   }
 
   PackBitmapIndex loadBitmaps() throws IOException {

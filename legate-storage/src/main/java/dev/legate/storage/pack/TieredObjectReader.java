@@ -1,6 +1,5 @@
 package dev.legate.storage.pack;
 
-import static java.util.Objects.requireNonNull;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import com.google.common.io.ByteStreams;
@@ -19,7 +18,6 @@ import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.zip.ZipException;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
@@ -56,7 +54,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   private final ObjectLocator locator;
   private final ObjectDecoder decoder;
   private final MessageDigest sha1 = Constants.newMessageDigest();
-  private @Nullable PackHandle bitmapPack;
+
   private @Nullable Reservation reservation;
   private boolean searchesDeltas;
 
@@ -124,36 +122,22 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     return Set.of();
   }
 
+  /** Lets a full repack reuse the bitmaps of the previous one. */
   @Override
   public @Nullable BitmapIndex getBitmapIndex() throws IOException {
-    // A full repack also asks for the old bitmaps, which must not make the next one due.
-    if (!searchesDeltas) {
-      source.bitmapListener().run();
-    }
-    return detectCorruption(
-            () -> {
-              PackHandle pack = locator.openBitmapPack();
-              bitmapPack = pack;
-              return pack == null
-                  ? Optional.<BitmapIndex>empty()
-                  : Optional.of(new BitmapIndexImpl(pack.loadBitmaps()));
-            })
-        .orElse(null);
+    return findBitmaps(openPacks()) instanceof Bitmaps.OfPack bitmaps
+        ? new BitmapIndexImpl(bitmaps.index())
+        : null;
   }
 
   @Override
-  public Collection<CachedPack> getCachedPacksAndUpdate(BitmapBuilder needed) throws IOException {
-    PackHandle pack = bitmapPack;
-    return pack != null && needed.removeAllOrNone(pack.loadBitmaps()) ? List.of(pack) : List.of();
+  public Collection<CachedPack> getCachedPacksAndUpdate(BitmapBuilder needed) {
+    return List.of();
   }
 
   @Override
-  public void copyPackAsIs(PackOutputStream output, CachedPack pack) throws IOException {
-    try {
-      ((PackHandle) pack).copyAllEntries(output, output.getCopyBuffer());
-    } catch (CorruptDataException e) {
-      throw reportCorruption(e);
-    }
+  public void copyPackAsIs(PackOutputStream output, CachedPack pack) {
+    throw new UnsupportedOperationException("This reader offers no cached packs");
   }
 
   @Override
@@ -217,9 +201,21 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     searchesDeltas = true;
   }
 
-  /** Returns the pack of the index that {@link #getBitmapIndex} has returned last. */
-  PackHandle getBitmapPack() {
-    return requireNonNull(bitmapPack);
+  ObjectSource getSource() {
+    return source;
+  }
+
+  List<PackHandle> openPacks() throws IOException {
+    return detectCorruption(locator::openPacks);
+  }
+
+  @Nullable Bitmaps findBitmaps(List<PackHandle> packs) throws IOException {
+    return detectCorruption(() -> Bitmaps.find(packs)).orElse(null);
+  }
+
+  /** Like {@link #open}, for a caller that retains nothing of the object. */
+  ObjectLoader openTransient(AnyObjectId id) throws IOException {
+    return detectCorruption(() -> load(id, locate(id, OBJ_ANY)));
   }
 
   StoredEntry locateStored(AnyObjectId id) throws IOException {

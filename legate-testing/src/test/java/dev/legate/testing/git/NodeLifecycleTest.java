@@ -142,10 +142,10 @@ class NodeLifecycleTest {
   }
 
   @Test
-  void stalledDownloadsAreLimitedExhaustNoMemoryAndLogNoError(@TempDir Path directory)
+  void stalledDownloadsAreEvictedExhaustNoMemoryAndLogNoError(@TempDir Path directory)
       throws IOException {
     int fileMebibytes = 16;
-    int minAdmittedCount = 4 * HEAP_MEBIBYTES / fileMebibytes;
+
     int downloadCount = HEAP_MEBIBYTES / 2;
     TestUser otherUser = cluster.createUser("asha");
     TestProject project = cluster.createProject(user, otherUser);
@@ -170,8 +170,8 @@ class NodeLifecycleTest {
         socket.getOutputStream().write(request.getBytes(US_ASCII));
         statuses.add(new String(socket.getInputStream().readNBytes(12), US_ASCII).substring(9));
       }
-      assertThat(statuses.subList(0, minAdmittedCount)).containsOnly("200");
-      assertThat(statuses).containsOnly("200", "429");
+      assertThat(statuses).containsOnly("200");
+      assertThat(cluster.sumMetric(proxy, "legate_memory_evictions_total")).isPositive();
       assertThat(
               StockGit.clone(directory.resolve("clone"), proxy.remoteUrl(otherUser, project))
                   .resolveRevision("HEAD"))

@@ -1,0 +1,207 @@
+package dev.legate.storage.pack;
+
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import com.google.common.collect.Sets;
+import dev.legate.storage.ingest.Referents;
+import dev.legate.storage.io.CorruptDataException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the objects that tips reach, in a few bits of heap for each object of the project. It walks
+ * commits first, so that it reads no tree that a commit's bitmap covers.
+ */
+public final class Reachability {
+  private static final int HEAP_BYTES_PER_ID = 40;
+  private static final int MAX_RECENT_ID_COUNT = 1 << 17;
+
+  private final TieredObjectReader reader;
+  private final PackSequence packs;
+  private final @Nullable Bitmaps bitmaps;
+  private final ObjectSet walkedBlobs;
+  private final ObjectSet rootTrees;
+  private final Deque<ObjectId> pending = new ArrayDeque<>();
+  private int reservedIdCount;
+
+  /** Tree entries that the present walk has seen. Most repeat, and a search in packs is slow. */
+  private @Nullable ObjectId[] recentIds = new ObjectId[0];
+
+  private long lookupCount;
+  private ObjectSet reached;
+  private @Nullable ObjectSet excluded;
+
+  Reachability(TieredObjectReader reader, PackSequence packs, @Nullable Bitmaps bitmaps) {
+    this.reader = reader;
+    this.packs = packs;
+    this.bitmaps = bitmaps;
+    walkedBlobs = newSet();
+    rootTrees = newSet();
+    reached = rootTrees;
+  }
+
+  /** Returns a search that uses the project's bitmaps, and makes new ones due if they are old. */
+  public static Reachability withBitmaps(TieredObjectReader reader) throws IOException {
+    reader.getSource().bitmapListener().run();
+    List<PackHandle> packs = reader.openPacks();
+    Bitmaps bitmaps = reader.findBitmaps(packs);
+    return new Reachability(
+        reader,
+        bitmaps == null ? new PackSequence(packs) : bitmaps.getPacks().appendMissing(packs),
+        bitmaps);
+  }
+
+  /** Returns a search that reads every commit and tree, and so depends on no derived data. */
+  public static Reachability withoutBitmaps(TieredObjectReader reader) throws IOException {
+    return new Reachability(reader, new PackSequence(reader.openPacks()), null);
+  }
+
+  public boolean hasBitmaps() {
+    return bitmaps != null;
+  }
+
+  public ObjectSet newSet() {
+    return new ObjectSet(reader, packs);
+  }
+
+  /**
+   * Adds what {@code tips} reach to {@code target}, and skips the tips that the project lacks.
+   *
+   * @param shallowCommits commits whose parents are not followed
+   * @param known objects at which the walk stops, as it does at those of {@code target}. Bitmaps
+   *     can still add some of them.
+   */
+  public void addReachable(
+      Iterable<? extends ObjectId> tips,
+      Set<? extends ObjectId> shallowCommits,
+      @Nullable ObjectSet known,
+      ObjectSet target)
+      throws IOException {
+    reached = target;
+    excluded = known;
+    rootTrees.clear();
+    Arrays.fill(recentIds, null);
+    Bitmaps usableBitmaps = shallowCommits.isEmpty() ? bitmaps : null;
+    try {
+      for (ObjectId tip : tips) {
+        if (!target.contains(tip)) {
+          addTip(tip, usableBitmaps);
+        }
+      }
+      while (!pending.isEmpty()) {
+        ObjectId commit = pending.removeFirst();
+        List<ObjectId> referents = Referents.list(reader.openTransient(commit));
+        rootTrees.add(referents.getFirst());
+        for (ObjectId parent :
+            shallowCommits.contains(commit)
+                ? List.<ObjectId>of()
+                : referents.subList(1, referents.size())) {
+          addCommit(parent, usableBitmaps);
+        }
+      }
+    } catch (CorruptDataException e) {
+      throw reader.reportCorruption(e);
+    }
+    for (ObjectId tree : rootTrees.listIds()) {
+      addTreeEntry(tree, OBJ_TREE);
+      while (!pending.isEmpty()) {
+        Referents.visitAll(
+            OBJ_TREE,
+            reader.openTransient(pending.removeLast()).getCachedBytes(),
+            (id, type, _) -> addTreeEntry(id, type));
+      }
+    }
+  }
+
+  /** Removes the blobs from a set that this search has filled, and returns them. */
+  public ObjectSet extractBlobs(ObjectSet objects) throws IOException {
+    ObjectSet blobs = newSet();
+    if (bitmaps != null) {
+      Bitmaps.addPositions(bitmaps.readBlobs(), blobs.positions);
+    }
+    blobs.positions.or(walkedBlobs.positions);
+    blobs.positions.and(objects.positions);
+    Sets.intersection(walkedBlobs.unpackedIds, objects.unpackedIds).forEach(blobs::add);
+    objects.removeAll(blobs);
+    return blobs;
+  }
+
+  BitSet getWalkedBlobs() {
+    return walkedBlobs.positions;
+  }
+
+  private void addTip(ObjectId tip, @Nullable Bitmaps usableBitmaps) throws IOException {
+    ObjectId id = tip;
+    int type = reader.findType(id);
+    while (type == OBJ_TAG) {
+      reached.add(id);
+      id = Referents.list(reader.openTransient(id)).getFirst();
+      type = reader.findType(id);
+    }
+    switch (type) {
+      case OBJ_COMMIT -> addCommit(id, usableBitmaps);
+      case OBJ_TREE -> rootTrees.add(id);
+      case OBJ_BLOB -> addTreeEntry(id, type);
+      default -> {}
+    }
+  }
+
+  private void addCommit(ObjectId id, @Nullable Bitmaps usableBitmaps) throws IOException {
+    if (!markReached(id, packs.findPosition(id))) {
+      return;
+    }
+    if (usableBitmaps != null && usableBitmaps.hasBitmap(id)) {
+      Bitmaps.addPositions(usableBitmaps.readBitmap(id), reached.positions);
+    } else {
+      addPending(id);
+    }
+  }
+
+  private void addTreeEntry(AnyObjectId entry, int type) {
+    if (lookupCount >= recentIds.length && recentIds.length < MAX_RECENT_ID_COUNT) {
+      int length = Math.max(1 << 10, 2 * recentIds.length);
+      reader.reserveHeap((long) HEAP_BYTES_PER_ID * (length - recentIds.length));
+      recentIds = new ObjectId[length];
+    }
+    int slot = entry.hashCode() & (recentIds.length - 1);
+    if (entry.equals(recentIds[slot])) {
+      return;
+    }
+    ObjectId id = entry.copy();
+    recentIds[slot] = id;
+    lookupCount++;
+    int position = packs.findPosition(id);
+    if (!markReached(id, position)) {
+      return;
+    }
+    if (type == OBJ_TREE) {
+      addPending(id);
+    } else {
+      walkedBlobs.add(id, position);
+    }
+  }
+
+  /** Returns whether the object is new. */
+  private boolean markReached(ObjectId id, int position) {
+    return (excluded == null || !excluded.contains(id, position)) && reached.add(id, position);
+  }
+
+  private void addPending(ObjectId id) {
+    if (pending.size() == reservedIdCount) {
+      reader.reserveHeap(HEAP_BYTES_PER_ID);
+      reservedIdCount++;
+    }
+    pending.addLast(id);
+  }
+}
