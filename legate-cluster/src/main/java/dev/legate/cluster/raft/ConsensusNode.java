@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
@@ -38,6 +39,9 @@ public final class ConsensusNode implements AutoCloseable {
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+
+  /** The site refuses a node until it is added, and many such nodes could otherwise overload it. */
+  private static final Duration JOIN_RETRY_DELAY = Duration.ofSeconds(1);
 
   private record Member(String node, int groupId) {}
 
@@ -207,9 +211,12 @@ public final class ConsensusNode implements AutoCloseable {
             CALL_TIMEOUT,
             () -> false)
         .thenApply(reply -> Optional.of(PeerReply.parseContent(MemberStatus.parser(), reply)))
-        .exceptionally(failure -> {
+        .exceptionallyCompose(failure -> {
           logger.debug("Shard {}: {} reports no status", groupId, node, failure);
-          return Optional.empty();
+          return groups.isEmpty()
+              ? new CompletableFuture<Optional<MemberStatus>>()
+                  .completeOnTimeout(Optional.empty(), JOIN_RETRY_DELAY.toMillis(), MILLISECONDS)
+              : completedFuture(Optional.empty());
         });
   }
 
