@@ -86,10 +86,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     new ForwardReceiver(site, router, handoffs).registerMethods(calls);
 
     personalScopes = new PersonalScopes(site, links, router);
-    activity = new ActivityObserver(site, router, meters);
+    activity = new ActivityObserver(site, meters);
     leaseDefaults = new LeaseDefaults(site, links, calls, router);
 
-    leaseReconciler = new LeaseReconciler(site, links, leaseSteps);
+    leaseReconciler = new LeaseReconciler(site, links, leaseSteps, router, activity);
 
     monitor = new SiteMonitor(site, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, transport, monitor);

@@ -46,7 +46,7 @@ public final class LeaseView {
 
   private <V> Optional<V> findLongestMatch(Function<String, Optional<V>> findExact, String name) {
     if (Scopes.isBranchScope(name) || Scopes.isReview(name)) {
-      for (String scope : RefNames.listSelfAndAncestors(name)) {
+      for (String scope : Scopes.listSelfAndAncestors(name)) {
         Optional<V> row = findExact.apply(scope);
         if (row.isPresent()) {
           return row;
@@ -67,7 +67,7 @@ public final class LeaseView {
   }
 
   public List<Lease> listRowsBelow(String scope) {
-    return tables.list(ROWS, Key.ofPrefix(scope + "/")).stream().map(this::resolveOwner).toList();
+    return tables.list(ROWS, Key.ofPrefix(Scopes.getNamePrefix(scope))).stream().filter(row -> !row.getScope().equals(scope)).map(this::resolveOwner).toList();
   }
 
   /** Visits the rows whose scope starts with {@code prefix} until the visitor returns false. */

@@ -221,10 +221,10 @@ public final class Leases {
     } else if (!Scopes.isBranchScope(scope)
         || scope.length() > RefNames.MAX_LENGTH
         || (scope + "/").contains("//")
-        || scope.contains("*")) {
+        || Scopes.getNamePrefix(scope).contains("*") || !Scopes.listSelfAndAncestors(scope).contains(scope)) {
       throw new RefusedException(
           Code.INVALID,
-          "scope \"%s\" is not refs/heads, refs/heads/PATH or reviews/NUMBER".formatted(scope));
+          "scope \"%s\" is not refs/heads, refs/heads/PATH, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER".formatted(scope));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.core.lease;
 
+import dev.legate.core.ref.BranchPattern;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Lease;
@@ -36,6 +38,9 @@ public final class Placement {
     Set<String> scopes = new TreeSet<>(view.leases().listScopesOnLoan());
     view.leases().listPins().forEach(pin -> scopes.add(pin.getScope()));
     ReviewLoans.listReviews(view).forEach(review -> scopes.add(Reviews.getScope(review)));
+    for (ProtectionRule rule : view.state().getProtectionRulesList()) {
+      scopes.addAll(Protection.listForeignScopes(view, new BranchPattern(rule.getPattern())));
+    }
     return scopes.stream().flatMap(scope -> planMove(view, scope).stream()).toList();
   }
 
@@ -51,6 +56,11 @@ public final class Placement {
           .map(target -> new Move(scope, owner, target));
     }
     String primary = view.state().getPrimary();
+    // A replica can own such a scope if an earlier release read the rule's pattern literally.
+    if (Protection.findPatternBlockingGrant(view, scope).isPresent()) {
+      return Optional.of(new Move(scope, owner, primary))
+          .filter(_ -> !owner.equals(primary) && !Scopes.isSiteScope(view, scope));
+    }
     Optional<String> homeSite = view.leases().findLoan(scope).map(Lease::getHomeSite);
     return view.leases()
         .findExactPin(scope)
@@ -58,8 +68,7 @@ public final class Placement {
         .or(() -> homeSite)
         .map(site -> view.findSite(site).map(SiteState::getRetired).orElse(true) ? primary : site)
         .filter(target -> !target.equals(owner) || homeSite.isPresent())
-        .filter(target ->
-            target.equals(primary) || Protection.findPatternBlockingGrant(view, scope).isEmpty())
+        
         .map(target -> new Move(scope, owner, target));
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.core.lease;
 
+import java.util.ArrayList;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
@@ -9,14 +11,54 @@ import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.Optional;
 
-/** Names of lease scopes: a review, or a subtree of the branch namespace. */
+/**
+ * Names of lease scopes: a review, a subtree of the branch namespace, or a prefix such as {@code
+ * refs/heads/PAY-*}. No ref name contains the asterisk, so a prefix never shares a branch's row.
+ */
 public final class Scopes {
   /** Confers the right to create any branch that no narrower row covers. */
   public static final String ALL_BRANCHES = "refs/heads";
 
   private static final String REVIEW_PREFIX = "reviews/";
 
+  private static final String PREFIX_MARKER = "*";
+  private static final CharMatcher WORD_SEPARATOR = CharMatcher.anyOf("-_");
+
+  /** Bounds the rows that are read to find the owner of a new name. */
+  private static final int MAX_PREFIX_WORD_COUNT = 4;
+
   private Scopes() {}
+
+  /** Returns the scopes that cover a ref name or scope, narrowest first. */
+  public static List<String> listSelfAndAncestors(String name) {
+    List<String> scopes = new ArrayList<>();
+    int wordCount = 0;
+    for (int index = name.indexOf('/') + 1; index < name.length(); index++) {
+      if (name.charAt(index) == '/') {
+        scopes.add(name.substring(0, index));
+      } else if (WORD_SEPARATOR.matches(name.charAt(index)) && ++wordCount <= MAX_PREFIX_WORD_COUNT) {
+        scopes.add(name.substring(0, index + 1) + PREFIX_MARKER);
+      }
+    }
+    if (!isPrefix(name)) {
+      scopes.add(name);
+    }
+    return scopes.reversed();
+  }
+
+  /** Returns the narrowest scope that covers every ref name that starts with {@code text}. */
+  public static String ofNamesStartingWith(String text) {
+    return listSelfAndAncestors(text + PREFIX_MARKER).getFirst();
+  }
+
+  /** Returns the text with which every name below {@code scope} starts. */
+  public static String getNamePrefix(String scope) {
+    return isPrefix(scope) ? scope.substring(0, scope.length() - 1) : scope + "/";
+  }
+
+  static boolean isPrefix(String scope) {
+    return scope.endsWith(PREFIX_MARKER);
+  }
 
   public static String ofReview(int number) {
     return REVIEW_PREFIX + number;

@@ -33,14 +33,13 @@ public final class ActivityAnalysis {
   /** A site that made this many consecutive writes is the only one that works on the project. */
   private static final int SOLE_WRITER_RECORD_COUNT = 10;
 
-  private static final int SOLE_WRITER_SCAN_LIMIT = 100;
+  
 
   private final ProjectView view;
   private final ProjectActivity.Builder activity;
   private final CreationScopes creations;
 
-  /** For each scope with a new branch, the site that created the last one. */
-  private final Map<String, String> lastCreatorsByScope = new TreeMap<>();
+  
 
   public ActivityAnalysis(ProjectView view) {
     this.view = view;
@@ -69,7 +68,7 @@ public final class ActivityAnalysis {
         .anyMatch(change ->
             change.getNumbers().hasConsumed()
                 || change.getSite().hasIncarnation()
-                || isBranchCreation(change));
+                || isBranchCreation(change)) || isManualGrant(record);
   }
 
   public List<ReserveNumbers> planRefills(NumberReservations policy) {
@@ -86,18 +85,18 @@ public final class ActivityAnalysis {
     return refills;
   }
 
-  /** Returns the scopes to move. A row set after {@code movedBeforeMillis} stays where it is. */
-  public List<Lease> planScopeMoves(long movedBeforeMillis) {
-    Map<String, String> sitesByScope = new TreeMap<>(lastCreatorsByScope);
-    sitesByScope
-        .entrySet()
-        .removeIf(move -> !creations.hasMajority(move.getKey(), move.getValue()));
-    findSoleWriter()
-        .filter(site -> !creations.hasOtherCreators(Scopes.ALL_BRANCHES, site))
-        .ifPresent(site -> sitesByScope.putIfAbsent(Scopes.ALL_BRANCHES, site));
+  /** Returns the scopes that are not at the site which the last saved analysis chose for them. */
+  public static List<Lease> planScopeMoves(ProjectView view) {
+    ProjectActivity activity = readActivity(view);
+    CreationScopes creations = new CreationScopes(activity.getCreations());
+    Map<String, String> sitesByScope = creations.findMajoritySites();
+    if (activity.getConsecutiveWriteCount() >= SOLE_WRITER_RECORD_COUNT
+        && !creations.hasOtherCreators(Scopes.ALL_BRANCHES, activity.getLastWriterSite())) {
+      sitesByScope.putIfAbsent(Scopes.ALL_BRANCHES, activity.getLastWriterSite());
+    }
     return sitesByScope.entrySet().stream()
+        .filter(move -> isDue(view, move.getKey(), move.getValue()))
         .map(move -> Lease.newBuilder().setScope(move.getKey()).setSite(move.getValue()).build())
-        .filter(move -> isDue(move.getScope(), move.getSite(), movedBeforeMillis))
         .toList();
   }
 
@@ -117,54 +116,44 @@ public final class ActivityAnalysis {
             NumberReservations.addReview(getRate(record.getOrigin()), record.getTimeMillis()));
       }
     }
+    if (isManualGrant(record)) {
+      record.getChangesList().forEach(change -> creations.clearCreators(change.getLease().getScope()));
+      activity.clearConsecutiveWriteCount();
+    } else if (record.getChangesList().stream().anyMatch(Change::hasRef)) {
+      boolean sameSite = record.getWriterSite().equals(activity.getLastWriterSite());
+      activity
+          .setLastWriterSite(record.getWriterSite())
+          .setConsecutiveWriteCount(sameSite ? activity.getConsecutiveWriteCount() + 1 : 1);
+    }
     // A push counts once, so that a mirror push of a thousand branches does not outvote a team.
     record.getChangesList().stream()
         .filter(ActivityAnalysis::isBranchCreation)
         .map(change -> change.getRef().getName())
         .filter(branch -> !view.isProtected(branch))
         .findFirst()
-        .ifPresent(branch -> addCreation(branch, record));
+        .ifPresent(branch -> creations.addCreation(view, branch, record.getActor().getLogin(), record.getWriterSite()));
   }
 
-  private void addCreation(String branch, ProjectRecord record) {
-    String site = record.getWriterSite();
-    for (String scope : creations.addCreation(view, branch, record.getActor().getLogin(), site)) {
-      lastCreatorsByScope.put(scope, site);
-    }
+  /** An administrator's decision holds until the sites have created new branches against it. */
+  private static boolean isManualGrant(ProjectRecord record) {
+    return record.getActor().getAdmin() && Scopes.isBranchScope(record.getChanges(0).getLease().getScope());
   }
 
-  private boolean isDue(String scope, String site, long movedBeforeMillis) {
+  private static boolean isDue(ProjectView view, String scope, String site) {
     // A prefix gets its own row even at its current owner, so that it stays when refs/heads moves.
     boolean due =
         view.leases()
             .findRow(scope)
-            .map(row -> !row.getSite().equals(site) && row.getSinceMillis() <= movedBeforeMillis)
+            .map(row -> !row.getSite().equals(site) && row.getHomeSite().isEmpty())
             .orElse(!scope.equals(Scopes.ALL_BRANCHES) || !site.equals(view.site()));
-    return due && view.refs().find(scope).isEmpty() && CreationScopes.isMovable(view, scope, site);
-  }
-
-  private Optional<String> findSoleWriter() {
-    List<String> writers = new ArrayList<>();
-    view.log()
-        .scanBackward(
-            activity.getPosition(),
-            logged -> {
-              if (logged.record().getChangesList().stream().anyMatch(Change::hasRef)) {
-                writers.add(logged.record().getWriterSite());
-              }
-              return writers.size() < SOLE_WRITER_RECORD_COUNT
-                  && activity.getPosition() - logged.position() < SOLE_WRITER_SCAN_LIMIT;
-            });
-    return writers.size() == SOLE_WRITER_RECORD_COUNT && Set.copyOf(writers).size() == 1
-        ? Optional.of(writers.getFirst())
-        : Optional.empty();
+    return due && !view.isClosed() && view.refs().find(scope).isEmpty() && CreationScopes.isMovable(view, scope, site);
   }
 
   private ReviewRate getRate(String site) {
     return activity.getReviewRatesBySiteOrDefault(site, ReviewRate.getDefaultInstance());
   }
 
-  private static boolean isBranchCreation(Change change) {
+  public static boolean isBranchCreation(Change change) {
     return RefNames.isBranch(change.getRef().getName()) && change.getRef().getOldId().isEmpty();
   }
 }

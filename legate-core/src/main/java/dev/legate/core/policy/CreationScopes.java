@@ -1,5 +1,10 @@
 package dev.legate.core.policy;
 
+import com.google.common.collect.Iterables;
+import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CreationHistory;
@@ -16,10 +21,14 @@ import java.util.SequencedMap;
 public final class CreationScopes {
   private static final int REMEMBERED_CREATION_COUNT = 16;
   private static final int MINIMUM_CREATION_COUNT = 3;
-  private static final int MAX_PREFIX_COUNT = 64;
+  private static final int MAX_PREFIX_COUNT = 128;
 
-  /** {@code refs/heads}, {@code refs/heads/team} and {@code refs/heads/team/payments}. */
-  private static final int MAX_PREFIX_DEPTH = 3;
+  /** Keeps a scope in place while two sites take turns. */
+  private static final int MINIMUM_LEAD = 2;
+
+  /** All names, or up to two levels, of which the last may be only its first word. */
+  private static final Pattern LEARNED_SCOPE =
+      Pattern.compile("refs/heads(/[^/*]+)?(/[^/*]+|/[^-_/]+[-_]\\*)?");
 
   private final SequencedMap<String, List<String>> creatorsByScope = new LinkedHashMap<>();
 
@@ -50,34 +59,39 @@ public final class CreationScopes {
         && Protection.findPatternBlockingGrant(view, scope).isEmpty();
   }
 
-  /**
-   * Counts the creation of {@code branch} at {@code site}, and returns the scopes it counts for.
-   */
-  List<String> addCreation(ProjectView view, String branch, String login, String site) {
-    List<String> ancestors = RefNames.listSelfAndAncestors(branch).stream().skip(1).toList();
+  /** Counts the creation of {@code branch} at {@code site}. */
+ void addCreation(ProjectView view, String branch, String login, String site) {
+    List<String> ancestors = Scopes.listSelfAndAncestors(branch).stream().skip(1).toList();
     List<String> personalScopes = Scopes.listPersonalScopes(login);
     if (ancestors.stream()
         .anyMatch(scope -> personalScopes.contains(scope) || Scopes.isSiteScope(view, scope))) {
-      return List.of();
+      return;
     }
-    List<String> scopes = new ArrayList<>();
-    for (String scope :
-        ancestors.subList(Math.max(0, ancestors.size() - MAX_PREFIX_DEPTH), ancestors.size())) {
+    for (String scope : Iterables.filter(ancestors, LEARNED_SCOPE.asMatchPredicate()::test)) {
       addCreator(scope, site);
-      scopes.add(scope);
       // A wider scope does not decide who can create this name, so it gains nothing by moving.
       if (view.leases().findRow(scope).isPresent()) {
         break;
       }
     }
-    return scopes;
   }
 
-  /** Returns whether {@code site} created at least two thirds of the scope's latest branches. */
-  boolean hasMajority(String scope, String site) {
-    List<String> creators = creatorsByScope.getOrDefault(scope, List.of());
-    int count = Collections.frequency(creators, site);
-    return count >= MINIMUM_CREATION_COUNT && count * 3 >= creators.size() * 2;
+  void clearCreators(String scope) {
+    creatorsByScope.remove(scope);
+  }
+
+  /** Returns each scope of which one site created clearly most of the latest branches. */
+  SortedMap<String, String> findMajoritySites() {
+    SortedMap<String, String> sitesByScope = new TreeMap<>();
+    creatorsByScope.forEach((scope, creators) -> {
+      for (String site : Set.copyOf(creators)) {
+        int count = Collections.frequency(creators, site);
+        if (count >= MINIMUM_CREATION_COUNT && 2 * count - creators.size() >= MINIMUM_LEAD) {
+          sitesByScope.put(scope, site);
+        }
+      }
+    });
+    return sitesByScope;
   }
 
   boolean hasOtherCreators(String scope, String site) {

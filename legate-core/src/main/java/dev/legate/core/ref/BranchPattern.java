@@ -1,5 +1,6 @@
 package dev.legate.core.ref;
 
+import dev.legate.core.lease.Scopes;
 import com.google.common.base.CharMatcher;
 import java.util.BitSet;
 
@@ -22,7 +23,7 @@ public record BranchPattern(String pattern) {
 
   /** Returns whether the pattern can match a name strictly below {@code scope}. */
   public boolean matchesBelow(String scope) {
-    return !advance(scope + "/").isEmpty();
+    return !advance(Scopes.getNamePrefix(scope)).isEmpty();
   }
 
   /** Returns the text with which every matching ref name starts. */
@@ -35,7 +36,7 @@ public record BranchPattern(String pattern) {
   /** Returns the narrowest scope that covers every matching name. */
   public String getEnclosingScope() {
     String prefix = getLiteralPrefix();
-    return WILDCARD.matchesAnyOf(pattern) ? prefix.substring(0, prefix.lastIndexOf('/')) : prefix;
+    return WILDCARD.matchesAnyOf(pattern) ? Scopes.ofNamesStartingWith(prefix) : prefix;
   }
 
   /** Returns the pattern over whole ref names. */

@@ -89,7 +89,7 @@ public final class Protection {
         .map(rule -> new BranchPattern(rule.getPattern()))
         .filter(pattern ->
             matchesWithin(view, pattern, scope)
-                && !pattern.getEnclosingScope().startsWith(scope + "/"))
+                && !hasRowBelow(view, pattern, scope))
         .findFirst();
   }
 
@@ -115,17 +115,27 @@ public final class Protection {
     }
   }
 
-  private static void requireAllMatchesOwned(ProjectView view, BranchPattern pattern) {
+  /** Returns the scopes of other sites in which {@code pattern} can match a name. */
+  public static List<String> listForeignScopes(ProjectView view, BranchPattern pattern) {
     String enclosingScope = pattern.getEnclosingScope();
     LeaseView leases = view.leases();
-    List<String> foreignScopes =
-        Stream.concat(
-                Stream.of(enclosingScope),
-                leases.listRowsBelow(enclosingScope).stream().map(Lease::getScope))
-            .filter(scope ->
-                !leases.getOwner(scope).equals(view.site())
-                    && (scope.equals(enclosingScope) || matchesWithin(view, pattern, scope)))
-            .toList();
+    return Stream.concat(
+            Stream.of(enclosingScope).filter(scope -> !leases.getOwner(scope).equals(view.site())),
+            leases.listRowsBelow(enclosingScope).stream()
+                .filter(row -> !row.getSite().equals(view.site()))
+                .map(Lease::getScope)
+                .filter(scope -> matchesWithin(view, pattern, scope)))
+        .toList();
+  }
+
+  /** Returns whether a row that is narrower than {@code scope} covers all of the pattern's names. */
+  private static boolean hasRowBelow(ProjectView view, BranchPattern pattern, String scope) {
+    String rowScope = view.leases().findLongestMatch(pattern.getEnclosingScope()).getScope();
+    return Scopes.listSelfAndAncestors(rowScope).indexOf(scope) > 0;
+  }
+
+  private static void requireAllMatchesOwned(ProjectView view, BranchPattern pattern) {
+    List<String> foreignScopes = listForeignScopes(view, pattern);
     for (String scope : foreignScopes) {
       if (Scopes.isSiteScope(view, scope)) {
         throw new RefusedException(
@@ -142,7 +152,7 @@ public final class Protection {
     }
   }
 
-  private static boolean matchesWithin(ProjectView view, BranchPattern pattern, String scope) {
+  public static boolean matchesWithin(ProjectView view, BranchPattern pattern, String scope) {
     // The bare name of a site scope is never a branch.
     return pattern.matchesBelow(scope)
         || (pattern.matches(scope) && !Scopes.isSiteScope(view, scope));

@@ -1,5 +1,7 @@
 package dev.legate.core.ref;
 
+import com.google.common.collect.Maps;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -56,6 +58,9 @@ public final class PushHandler {
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
       Handoff.moveLeaseIfDue(context, previous);
+      if (context.command().getPush().getAtomic() && context.view().leases().findLoan(name).isPresent()) {
+        Placement.advanceMove(context, name);
+      }
     }
   }
 
@@ -99,18 +104,33 @@ public final class PushHandler {
     if (ownersByName.values().stream().allMatch(context.site()::equals)) {
       return;
     }
-    List<Refusal> causes =
-        ownersByName.entrySet().stream()
+    boolean singleOwner = Set.copyOf(ownersByName.values()).size() == 1;
+    if (push.getAtomic() && !singleOwner) {
+      requireBorrowedByPrimary(context, ownersByName);
+      return;
+    }
+    List<Refusal> causes = ownersByName.entrySet().stream()
             .map(entry ->
                 RefusedException.forOtherOwner(entry.getKey(), entry.getValue()).getRefusal())
             .toList();
     Refusal.Builder refusal =
-        Set.copyOf(ownersByName.values()).size() == 1
-            ? causes.getFirst().toBuilder()
+        singleOwner ? causes.getFirst().toBuilder()
             : Refusal.newBuilder()
                 .setCode(Code.MIXED_OWNERS)
-                .setMessage("an atomic push needs one owner, but " + describeOwners(causes));
+                .setMessage("the refs have several owners: " + describeOwners(causes));
     throw new RefusedException(refusal.addAllCauses(causes).build());
+  }
+
+  /** Only the primary can own any ref. An upload asks for the leases of its reviews itself. */
+  private static void requireBorrowedByPrimary(CommandContext context, Map<String, String> ownersByName) {
+    List<String> foreignNames =
+        List.copyOf(Maps.filterValues(ownersByName, owner -> !owner.equals(context.site())).keySet());
+    context.requirePrimary(foreignNames.getFirst());
+    List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
+    if (!branches.isEmpty()) {
+      throw RefusedException.forRequiredLeases(
+          branches, "another site owns %s".formatted(branches.getFirst()));
+    }
   }
 
   /** Names one ref for each owner. */

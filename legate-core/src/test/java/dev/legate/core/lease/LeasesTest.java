@@ -44,6 +44,14 @@ class LeasesTest extends TwoSiteFixture {
   }
 
   @Test
+  void ruleForAPrefixLeavesOtherNamesGrantable() {
+    frankfurt.accept(buildProtect("release-*"));
+    frankfurt.grant("refs/heads", bangalore);
+
+    assertThat(Stream.of("release-1", "releases").map(frankfurt::getOwner)).containsExactly("frankfurt", "bangalore");
+  }
+
+  @Test
   void refusesCreationAboveAnotherSitesRow() {
     frankfurt.grant("refs/heads/a/b", bangalore);
 

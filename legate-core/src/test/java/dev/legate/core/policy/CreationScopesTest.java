@@ -1,5 +1,7 @@
 package dev.legate.core.policy;
 
+import dev.legate.core.proto.ScopeList;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -64,6 +66,34 @@ class CreationScopesTest extends TwoSiteFixture {
     assertThat(bangalore.getOwner("fix-login")).isEqualTo("bangalore");
   }
 
+  @Test
+  void eachSiteKeepsTheTicketKeyThatItUses() {
+    for (int i = 0; i < 3; i++) {
+      createBranches(bangalore, "PAY-%d-x".formatted(i), "feature/PAY-" + i, "ar_" + i);
+      createBranches(frankfurt, "WEB-%d-x".formatted(i), "feature/WEB-" + i, "jm_" + i);
+    }
+
+    assertThat(Stream.of("PAY-9", "feature/PAY-9/x", "ar_x").map(bangalore::getOwner)).containsOnly("bangalore");
+    assertThat(Stream.of("WEB-9", "feature/WEB-9", "jm_x", "PAY", "PAYMENT-1").map(bangalore::getOwner)).containsOnly("frankfurt");
+  }
+
+  @Test
+  void administratorsGrantOutweighsEarlierCreations() {
+    createBranches(bangalore, "feature/1", "feature/2", "feature/3");
+    grantScope(Command.newBuilder().setActor(TestSite.ADMIN).setGrantLease(Lease.newBuilder().setScope("refs/heads/feature").setSite("frankfurt")));
+
+    createBranches(bangalore, "feature/4");
+
+    assertThat(bangalore.getOwner("feature/5")).isEqualTo("frankfurt");
+  }
+
+  private void grantScope(Command.Builder grant) {
+    frankfurt.accept(Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes(grant.getGrantLease().getScope())));
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(frankfurt);
+    frankfurt.accept(grant);
+  }
+
   private void createBranches(TestSite writer, String... names) {
     for (String name : names) {
       TestSite owner = writer.getOwner(name).equals(frankfurt.name) ? frankfurt : bangalore;
@@ -71,10 +101,10 @@ class CreationScopesTest extends TwoSiteFixture {
           owner.buildPush(name, 2).setForwarding(Forwarding.newBuilder().setSite(writer.name)));
       bangalore.deliverTo(frankfurt);
       ActivityAnalysis analysis = new ActivityAnalysis(frankfurt.view());
-      for (Lease move : analysis.planScopeMoves(frankfurt.timeMillis)) {
-        frankfurt.accept(Command.newBuilder().setGrantLease(move));
-      }
       frankfurt.accept(Command.newBuilder().setLocalWrite(analysis.toLocalWrite()));
+      for (Lease move : ActivityAnalysis.planScopeMoves(frankfurt.view())) {
+        grantScope(Command.newBuilder().setGrantLease(move));
+      }
       frankfurt.deliverTo(bangalore);
     }
   }

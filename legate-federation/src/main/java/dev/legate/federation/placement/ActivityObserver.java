@@ -30,26 +30,25 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 
 /**
- * Refills review numbers and moves creation scopes at the primary. It analyzes only projects with
+ * Refills review numbers and counts branch creations at the primary. It analyzes only projects with
  * new reviews or branches, and commits the refills of a shard in one Raft entry.
  */
 public final class ActivityObserver implements RecordListener {
   private static final Duration ANALYSIS_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PROJECTS_PER_INTERVAL = 2000;
 
-  /** A scope that cannot move now is planned again when its next branch is created. */
-  private static final int MAX_CONCURRENT_MOVES = 512;
+  
 
   private static final int RECENT_PROJECT_COUNT = 1000;
 
   private record ChangedProject(int shardId, long position) {}
 
   private final LocalSite site;
-  private final CommandRouter router;
+  
   private final NumberReservations reservations;
   private final Counter refillCounter;
   private final Counter overflowCounter;
-  private final Semaphore moveSlots = new Semaphore(MAX_CONCURRENT_MOVES);
+  
 
   /** Followers keep this too, so that a new leader continues without a scan. */
   private final ConcurrentMap<Long, ChangedProject> changedProjects = new ConcurrentHashMap<>();
@@ -61,9 +60,9 @@ public final class ActivityObserver implements RecordListener {
               .<Long, Boolean>build()
               .asMap());
 
-  public ActivityObserver(LocalSite site, CommandRouter router, MeterRegistry meters) {
+  public ActivityObserver(LocalSite site,  MeterRegistry meters) {
     this.site = site;
-    this.router = router;
+    
     this.reservations = new NumberReservations(site.config().fixedNumberBlock());
     this.refillCounter = meters.counter("legate.numbers.refills");
     this.overflowCounter = meters.counter("legate.numbers.overflow");
@@ -72,6 +71,11 @@ public final class ActivityObserver implements RecordListener {
   public void start() {
     site.tasks()
         .repeat("analyze project activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
+  }
+
+  boolean hasUnanalyzedRecords(long projectId) {
+    ChangedProject changed = changedProjects.get(projectId);
+    return changed != null && !isAnalyzed(projectId, changed);
   }
 
   /** See {@link dev.legate.federation.Federation#listLowestReserves}. */
@@ -149,28 +153,6 @@ public final class ActivityObserver implements RecordListener {
             .setProjectId(projectId)
             .setLocalWrite(analysis.toLocalWrite())
             .build());
-    FederationConfig.Leases leases = site.config().leases();
-    if (leases.adaptiveCreationScopes() && !site.topology().listPeers().isEmpty()) {
-      analysis
-          .planScopeMoves(site.clock().millis() - leases.minimumTenure().toMillis())
-          .forEach(move -> startMove(projectId, move));
-    }
     return commands;
-  }
-
-  private void startMove(long projectId, Lease move) {
-    if (!moveSlots.tryAcquire()) {
-      return;
-    }
-    site.tasks()
-        .start(
-            "move creation scope " + move.getScope(),
-            () -> {
-              try {
-                router.moveLease(projectId, move.getScope(), move.getSite());
-              } finally {
-                moveSlots.release();
-              }
-            });
   }
 }

@@ -1,5 +1,10 @@
 package dev.legate.federation.placement;
 
+import dev.legate.core.policy.ActivityAnalysis;
+import java.util.ArrayList;
+import dev.legate.federation.write.CommandRouter;
+import dev.legate.core.proto.Lease;
+import dev.legate.federation.site.Tasks;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -27,14 +32,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Carries out the moves that {@link Placement} plans, at the primary's shard leaders. A project is
+ * Carries out the moves that {@link Placement} and {@link ActivityAnalysis} plan, at the primary's shard leaders. A project is
  * examined after each record that can misplace a lease, and then until no move remains. A new
  * leader examines all of its projects once, so nothing here needs to be durable.
  */
 public final class LeaseReconciler implements RecordListener {
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_SWEEP_STEP = 1000;
-  private static final int MAX_CONCURRENT_PROJECT_COUNT = 64;
+  private static final int MAX_CONCURRENT_PROJECT_COUNT = 256;
   private static final long SWEEP_FINISHED = -1;
 
   private record ProjectScope(long projectId, String scope) {}
@@ -42,15 +47,19 @@ public final class LeaseReconciler implements RecordListener {
   private final LocalSite site;
   private final Links links;
   private final LeaseSteps leaseSteps;
+ private final CommandRouter router;
+ private final ActivityObserver activity;
   private final Set<Long> dirtyProjectIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastSweptProjectId = new AtomicLong(SWEEP_FINISHED);
   private final Set<ProjectScope> recentLoans;
 
-  public LeaseReconciler(LocalSite site, Links links, LeaseSteps leaseSteps) {
+  public LeaseReconciler(LocalSite site, Links links, LeaseSteps leaseSteps, CommandRouter router, ActivityObserver activity) {
     this.site = site;
     this.links = links;
     this.leaseSteps = leaseSteps;
+ this.router = router;
+ this.activity = activity;
     this.recentLoans =
         Collections.newSetFromMap(
             CacheBuilder.newBuilder()
@@ -83,7 +92,7 @@ public final class LeaseReconciler implements RecordListener {
     if (!change.getLease().getHomeSite().isEmpty()) {
       recentLoans.add(new ProjectScope(projectId, change.getLease().getScope()));
     }
-    if (change.hasLease() || change.hasPin() || change.hasProtection() || change.hasSite()) {
+    if (change.hasLease() || change.hasPin() || change.hasProtection() || change.hasSite() || ActivityAnalysis.isBranchCreation(change)) {
       dirtyProjectIds.add(projectId);
     }
   }
@@ -133,9 +142,8 @@ public final class LeaseReconciler implements RecordListener {
 
   /** Starts the moves that are possible now, and returns whether every lease is in place. */
   private boolean reconcileProject(long projectId) {
-    return site.readStale(
-        projectId,
-        view -> {
+    boolean analyzed = !activity.hasUnanalyzedRecords(projectId);
+ return site.readStale(projectId, view -> {
           List<Placement.Move> moves = Placement.planMoves(view);
           Map<String, List<String>> scopesByPeer =
               moves.stream()
@@ -146,12 +154,29 @@ public final class LeaseReconciler implements RecordListener {
                       groupingBy(
                           move -> move.getPeer(site.name()),
                           mapping(Placement.Move::scope, toList())));
-          if (!scopesByPeer.isEmpty()) {
+          List<Runnable> steps = new ArrayList<>();
+          scopesByPeer.forEach((peer, scopes) -> steps.add(() -> leaseSteps.placeAll(projectId, peer, scopes)));
+          List<Lease> grants = analyzed && learnsScopes() ? ActivityAnalysis.planScopeMoves(view) : List.of();
+          grants.stream()
+              .filter(grant -> canGrant(view, grant))
+              .forEach(grant -> steps.add(() -> router.moveLease(projectId, grant.getScope(), grant.getSite())));
+          if (!steps.isEmpty()) {
             runningProjectIds.add(projectId);
-            site.tasks().start("place leases", () -> placeScopes(projectId, scopesByPeer));
+            site.tasks().start("place leases", () -> runSteps(projectId, steps));
           }
-          return moves.isEmpty();
+          return analyzed && moves.isEmpty() && grants.isEmpty();
         });
+  }
+
+  private boolean learnsScopes() {
+    return site.config().leases().adaptiveCreationScopes() && !site.topology().listPeers().isEmpty();
+  }
+
+  private boolean canGrant(ProjectView view, Lease grant) {
+    long latestMillis = site.clock().millis() - site.config().leases().minimumTenure().toMillis();
+    return links.isReachable(grant.getSite())
+        && links.isReachable(view.leases().getOwner(grant.getScope()))
+        && view.leases().findRow(grant.getScope()).filter(row -> row.getSinceMillis() > latestMillis).isEmpty();
   }
 
   /**
@@ -170,9 +195,9 @@ public final class LeaseReconciler implements RecordListener {
         || (openReview && Math.abs(ageMillis) < site.config().progressTimeout().toMillis());
   }
 
-  private void placeScopes(long projectId, Map<String, List<String>> scopesByPeer) {
-    try {
-      scopesByPeer.forEach((peer, scopes) -> leaseSteps.placeAll(projectId, peer, scopes));
+  private void runSteps(long projectId, List<Runnable> steps) {
+ try {
+ steps.stream().map(site.tasks()::runAsync).toList().forEach(Tasks::await);
     } finally {
       runningProjectIds.remove(projectId);
     }

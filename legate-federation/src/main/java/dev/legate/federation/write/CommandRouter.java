@@ -44,7 +44,8 @@ public final class CommandRouter {
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
   private final RemoteAttempts attempts;
-  private final Timer forwardTimer;
+  private final NumberRefills numbers;
+ private final Timer forwardTimer;
 
   public CommandRouter(
       LocalSite site,
@@ -62,7 +63,8 @@ public final class CommandRouter {
     this.leaseSteps = leaseSteps;
     this.initializer = initializer;
     this.attempts = attempts;
-    this.forwardTimer =
+    this.numbers = new NumberRefills(site, links, this::execute);
+ this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
   }
@@ -121,7 +123,8 @@ public final class CommandRouter {
   private CommandResult submitToOwner(Command initialCommand) {
     Command command = initialCommand;
     long projectId = command.getProjectId();
-    for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
+    numbers.refillIfShort(command);
+ for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
       CommandResult result =
           LeaseSteps.isStep(command) ? leaseSteps.submit(command) : site.cluster().submit(command);
       if (!result.hasRefusal()) {
@@ -142,7 +145,7 @@ public final class CommandRouter {
         case ATTEMPT_UNANSWERED -> attempts.settleAttempt(command);
         case PROJECT_UNKNOWN -> Preparation.run(() -> initializer.initializeProject(projectId));
         case UNAVAILABLE -> {
-          if (!ReviewNumbers.isExhaustion(refusal) || !tryReserveNumbers(projectId)) {
+          if (!ReviewNumbers.isExhaustion(refusal) || !numbers.tryRefill(projectId)) {
             return result;
           }
         }
@@ -194,23 +197,7 @@ public final class CommandRouter {
         .build();
   }
 
-  /** Requests a block at once, instead of waiting for the refill in the background. */
-  private boolean tryReserveNumbers(long projectId) {
-    ReserveNumbers.Builder reserve =
-        ReserveNumbers.newBuilder()
-            .setSite(site.name())
-            .setCount(ReviewNumbers.MINIMUM_RESERVE)
-            .setIncarnation(site.getIncarnation(site.name()));
-    Preparation.run(() ->
-        execute(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build()));
-    return site.read(
-        projectId,
-        view ->
-            view.findSite(site.name())
-                .map(ReviewNumbers::getLatestIncarnation)
-                .filter(ReviewNumbers::hasNumbers)
-                .isPresent());
-  }
+  
 
   private void acquireScopes(Command command, List<String> scopes) {
     long projectId = command.getProjectId();

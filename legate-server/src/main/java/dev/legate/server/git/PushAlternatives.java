@@ -26,9 +26,7 @@ record PushAlternatives(
 
   /** Returns a command that works in spite of {@code refusal}, or nothing if there is none. */
   List<String> suggestAlternative(RefUpdate update, Refusal refusal) {
-    if (refusal.getCode() == Refusal.Code.MIXED_OWNERS) {
-      return List.of("Push without --atomic, or push the refs of each owner separately.");
-    }
+    
     if (!RefNames.isBranch(update.getName()) || update.getNewId().isEmpty()) {
       return List.of();
     }

@@ -66,7 +66,7 @@ final class PushOperation {
     Command command =
         template.toBuilder()
             .setRequestId(template.getRequestId() + "." + commandCount++)
-            .setPush(Push.newBuilder().addAllUpdates(updates))
+            .setPush(Push.newBuilder().addAllUpdates(updates).setAtomic(atomic))
             .build();
     CommandResult result;
     try {

@@ -57,12 +57,13 @@ final class LeaseRoutes {
     routes.post(LEASES_PATH + "/unpin", administrator, this::unpinLease);
   }
 
-  /** Accepts a branch name or prefix with or without {@code refs/heads/} and a final slash. */
+  /** Accepts {@code refs/heads/a}, {@code a}, {@code a/}, and for a prefix {@code a-} or {@code a-*}. */
   static String parseScope(@Nullable String name) {
     if (name == null || name.isEmpty()) {
       throw HttpError.invalid("scope is required");
     }
-    String trimmed = CharMatcher.is('/').trimTrailingFrom(name);
+    boolean prefix = name.matches(".*[-_]\\*?");
+    String trimmed = CharMatcher.is(prefix ? '*' : '/').trimTrailingFrom(name);
     String scope =
         trimmed.startsWith("refs/") || trimmed.matches("reviews/\\d+")
             ? trimmed
@@ -70,8 +71,8 @@ final class LeaseRoutes {
     if (scope.length() > RefNames.MAX_LENGTH || !Repository.isValidRefName(scope)) {
       throw HttpError.invalid("scope \"%s\" is not a valid ref name or prefix".formatted(name));
     }
-    return scope;
-  }
+    return prefix ? scope + "*" : scope;
+ }
 
   static String readScopeParam(RequestContext request) {
     return parseScope(request.queryParam("scope").orElse(null));

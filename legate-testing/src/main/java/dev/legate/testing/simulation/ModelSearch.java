@@ -36,9 +36,8 @@ import java.util.function.Supplier;
  * each state with nothing left to deliver for convergence.
  */
 public final class ModelSearch {
-  private static final List<String> REF_NAMES = List.of("refs/heads/a", "refs/heads/a/b");
-  private static final List<String> SCOPES =
-      List.of(Scopes.ALL_BRANCHES, "refs/heads/a", "refs/heads/a/b");
+  private static final List<String> REF_NAMES = List.of("refs/heads/a", "refs/heads/a/b-c");
+  private static final List<String> SCOPES = Scopes.listSelfAndAncestors(REF_NAMES.getLast());
 
   /** States this close to the start are expanded in parallel. */
   private static final int PARALLEL_DEPTH = 3;
@@ -78,10 +77,7 @@ public final class ModelSearch {
         primary,
         "reconciles",
         installation -> Commands.createPlacement(installation.primary().view()));
-    REF_NAMES.forEach(name ->
-        addCommand(
-            primary,
-            "protects " + name,
+    SCOPES.stream().filter(RefNames::isBranch).forEach(name -> addCommand(primary, "protects " + name,
             _ -> Commands.createProtect(RefNames.shortenBranch(name))));
   }
 

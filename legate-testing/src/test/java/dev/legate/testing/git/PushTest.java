@@ -76,16 +76,12 @@ class PushTest {
   }
 
   @Test
-  void splitsAPushByOwnerUnlessItIsAtomic() {
+  void splitsAPushByOwner() {
     String commitId = git.commitFile("a", "1", "First");
     git.run("tag", "--annotate", "--message", "Release", "v1");
     git.run("notes", "add", "--message", "Tested");
 
-    ProcessResult atomic = git.tryRun("push", "--atomic", "origin", "HEAD:" + BRANCH, "v1");
-
-    assertThat(atomic.stderr())
-        .contains("owned by bangalore", "owned by frankfurt", "without --atomic");
-    assertThat(listConvergedRefs()).containsOnlyKeys("HEAD", "refs/heads/main");
+    
 
     git.run("push", "origin", "HEAD:" + BRANCH, "v1", "refs/notes/commits");
 
