@@ -5,6 +5,7 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
@@ -57,6 +58,7 @@ public final class ChangeContext {
       case REF -> Refs.apply(this, change.getRef());
       case LEASE -> Leases.apply(this, change.getLease());
       case LEASE_RECALLED -> checkFromPrimary("a recall");
+      case DELEGATION -> Delegations.apply(this, change.getDelegation());
       case PIN -> Leases.applyPin(this, change.getPin());
       case SITE -> Membership.apply(this, change.getSite());
       case NUMBERS -> ReviewNumbers.apply(this, change.getNumbers());

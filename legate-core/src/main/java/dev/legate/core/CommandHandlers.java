@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.number.ReviewNumbers;
@@ -27,6 +28,7 @@ final class CommandHandlers {
       Membership.createIfMissing(context, command.getJoinSites());
     }
     requireWritable(context.view());
+    Delegations.requireCurrentVersion(context);
     Membership.adoptIncarnation(context);
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
@@ -57,6 +59,16 @@ final class CommandHandlers {
               .getPlaceScopes()
               .getScopesList()
               .forEach(scope -> Placement.advanceMove(context, scope));
+      case UPDATE_DELEGATIONS ->
+          command
+              .getUpdateDelegations()
+              .getDelegationsList()
+              .forEach(next -> Delegations.update(context, next));
+      case CLAIM_SCOPES ->
+          command
+              .getClaimScopes()
+              .getDelegationsList()
+              .forEach(delegation -> Delegations.claim(context, delegation));
       case RELEASE_SCOPE -> Leases.release(context, command.getReleaseScope());
       case PIN_LEASE -> Leases.pin(context, command.getPinLease());
       case RESERVE_NUMBERS ->

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.lease.Delegations;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.ApplyRecord;
@@ -121,6 +122,7 @@ public final class ShardStateMachine {
       case INSTALL_SNAPSHOT -> ProjectSnapshots.install(buffer, site, command);
       case DEQUEUE_RESCUE_NOTICE ->
           Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
+      case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command.getProjectId());
       default -> {

@@ -21,6 +21,7 @@ import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.placement.ActivityObserver;
+import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
@@ -54,6 +55,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
   private final CommandRouter router;
+  private final Delegator delegator;
   private final PersonalScopes personalScopes;
   private final ActivityObserver activity;
   private final LeaseDefaults leaseDefaults;
@@ -85,8 +87,9 @@ public final class FederationNode implements Federation, AutoCloseable {
         new CommandRouter(site, links, transport, calls, leaseSteps, initializer, attempts, meters);
     new ForwardReceiver(site, router, handoffs).registerMethods(calls);
 
-    personalScopes = new PersonalScopes(site, links, router);
-    activity = new ActivityObserver(site, meters);
+    delegator = new Delegator(site, links, calls, initializer);
+    personalScopes = new PersonalScopes(site, links, router, delegator);
+    activity = new ActivityObserver(site, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, links, calls, router);
 
     leaseReconciler = new LeaseReconciler(site, links, leaseSteps, router, activity);
@@ -95,7 +98,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     DigestExchange digests = new DigestExchange(site, transport, monitor);
     verifier = new SiteVerifier(site, links, digests, monitor, meters);
     recovery = new SiteRecovery(site, transport, digests, meters);
-    membership = new SiteMembership(site, links, recovery, initializer);
+    membership = new SiteMembership(site, links, recovery, initializer, delegator);
 
     List.of(watcher, streams, handoffs, activity, leaseReconciler)
         .forEach(cluster::addRecordListener);
@@ -110,6 +113,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     handoffs.start();
     initializer.start();
     activity.start();
+    delegator.start();
     leaseDefaults.start();
     leaseReconciler.start();
     monitor.start();

@@ -8,7 +8,6 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectState;
-import dev.legate.core.ref.RefNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -67,7 +66,10 @@ public final class LeaseView {
   }
 
   public List<Lease> listRowsBelow(String scope) {
-    return tables.list(ROWS, Key.ofPrefix(Scopes.getNamePrefix(scope))).stream().filter(row -> !row.getScope().equals(scope)).map(this::resolveOwner).toList();
+    return tables.list(ROWS, Key.ofPrefix(Scopes.getNamePrefix(scope))).stream()
+        .filter(row -> !row.getScope().equals(scope))
+        .map(this::resolveOwner)
+        .toList();
   }
 
   /** Visits the rows whose scope starts with {@code prefix} until the visitor returns false. */

@@ -125,14 +125,19 @@ public final class Leases {
     ProjectView view = context.view();
     String origin = context.record().getOrigin();
     String primary = view.state().getPrimary();
-    Lease current = view.leases().findLongestMatch(row.getScope());
+    // A claim is independent of the enclosing rows, which may move at the same time.
+    Lease current =
+        row.getClaimed()
+            ? view.leases().findRow(row.getScope()).orElse(Lease.getDefaultInstance())
+            : view.leases().findLongestMatch(row.getScope());
     // A review's number is unique, so only the site that creates or detaches it sets its first row.
-    boolean firstReviewRow = Scopes.isReview(row.getScope()) && current.getScope().isEmpty();
+    boolean firstRow =
+        (row.getClaimed() || Scopes.isReview(row.getScope())) && current.getScope().isEmpty();
     boolean revoked =
         origin.equals(primary)
             && view.findSite(current.getSite()).filter(SiteState::getRetired).isPresent();
     checkInvariant(
-        current.getSite().equals(origin) || firstReviewRow || revoked,
+        current.getSite().equals(origin) || firstRow || revoked,
         "%s set the lease of %s, which %s owns",
         origin,
         row.getScope(),
@@ -221,10 +226,12 @@ public final class Leases {
     } else if (!Scopes.isBranchScope(scope)
         || scope.length() > RefNames.MAX_LENGTH
         || (scope + "/").contains("//")
-        || Scopes.getNamePrefix(scope).contains("*") || !Scopes.listSelfAndAncestors(scope).contains(scope)) {
+        || Scopes.getNamePrefix(scope).contains("*")
+        || !Scopes.listSelfAndAncestors(scope).contains(scope)) {
       throw new RefusedException(
           Code.INVALID,
-          "scope \"%s\" is not refs/heads, refs/heads/PATH, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER".formatted(scope));
+          "scope \"%s\" is not refs/heads, refs/heads/PATH, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER"
+              .formatted(scope));
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.legate.core.lease;
 
-import dev.legate.core.ref.BranchPattern;
-import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.review.Reviews;
@@ -68,7 +68,6 @@ public final class Placement {
         .or(() -> homeSite)
         .map(site -> view.findSite(site).map(SiteState::getRetired).orElse(true) ? primary : site)
         .filter(target -> !target.equals(owner) || homeSite.isPresent())
-        
         .map(target -> new Move(scope, owner, target));
   }
 

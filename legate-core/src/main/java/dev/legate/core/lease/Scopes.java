@@ -1,6 +1,5 @@
 package dev.legate.core.lease;
 
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.legate.core.ProjectView;
@@ -8,6 +7,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,7 +36,8 @@ public final class Scopes {
     for (int index = name.indexOf('/') + 1; index < name.length(); index++) {
       if (name.charAt(index) == '/') {
         scopes.add(name.substring(0, index));
-      } else if (WORD_SEPARATOR.matches(name.charAt(index)) && ++wordCount <= MAX_PREFIX_WORD_COUNT) {
+      } else if (WORD_SEPARATOR.matches(name.charAt(index))
+          && ++wordCount <= MAX_PREFIX_WORD_COUNT) {
         scopes.add(name.substring(0, index + 1) + PREFIX_MARKER);
       }
     }

@@ -12,6 +12,7 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.lease.Delegations;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.MovedRow;
 import dev.legate.core.proto.PlacementStep;
@@ -88,6 +89,7 @@ public final class ProjectPlacements {
           }
           case FREEZE -> {
             requireNoRescueNotice(project);
+            Delegations.copyFencesToProject(project);
             setIndexed(project, false);
             yield State.OUTGOING;
           }

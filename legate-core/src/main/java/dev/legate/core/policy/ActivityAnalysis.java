@@ -1,8 +1,10 @@
 package dev.legate.core.policy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
@@ -16,11 +18,11 @@ import dev.legate.core.proto.ReviewRate;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Reads the part of a project's log that the primary has not analyzed yet, and plans the number
@@ -33,13 +35,11 @@ public final class ActivityAnalysis {
   /** A site that made this many consecutive writes is the only one that works on the project. */
   private static final int SOLE_WRITER_RECORD_COUNT = 10;
 
-  
-
   private final ProjectView view;
   private final ProjectActivity.Builder activity;
   private final CreationScopes creations;
 
-  
+  private final Map<String, Long> creatorIdsByNewBranch = new HashMap<>();
 
   public ActivityAnalysis(ProjectView view) {
     this.view = view;
@@ -65,10 +65,11 @@ public final class ActivityAnalysis {
   /** Returns whether {@code record} can change a plan. */
   public static boolean isRelevant(ProjectRecord record) {
     return record.getChangesList().stream()
-        .anyMatch(change ->
-            change.getNumbers().hasConsumed()
-                || change.getSite().hasIncarnation()
-                || isBranchCreation(change)) || isManualGrant(record);
+            .anyMatch(change ->
+                change.getNumbers().hasConsumed()
+                    || change.getSite().hasIncarnation()
+                    || isBranchCreation(change))
+        || isManualGrant(record);
   }
 
   public List<ReserveNumbers> planRefills(NumberReservations policy) {
@@ -100,6 +101,17 @@ public final class ActivityAnalysis {
         .toList();
   }
 
+  /** Returns the site of each portable scope that has a new branch and a clear majority here. */
+  public Map<String, String> planDelegations(CatalogView catalog) {
+    Set<String> scopes = new HashSet<>();
+    creatorIdsByNewBranch.forEach((branch, creatorId) ->
+        catalog
+            .findAccount(creatorId)
+            .flatMap(creator -> PortableScopes.findScope(branch, creator))
+            .ifPresent(scopes::add));
+    return Maps.filterKeys(creations.findMajoritySites(), scopes::contains);
+  }
+
   /** Returns the write that makes the next analysis, on any node, continue after this one. */
   public LocalWrite toLocalWrite() {
     ByteString value = activity.setCreations(creations.toHistory()).build().toByteString();
@@ -117,7 +129,9 @@ public final class ActivityAnalysis {
       }
     }
     if (isManualGrant(record)) {
-      record.getChangesList().forEach(change -> creations.clearCreators(change.getLease().getScope()));
+      record
+          .getChangesList()
+          .forEach(change -> creations.clearCreators(change.getLease().getScope()));
       activity.clearConsecutiveWriteCount();
     } else if (record.getChangesList().stream().anyMatch(Change::hasRef)) {
       boolean sameSite = record.getWriterSite().equals(activity.getLastWriterSite());
@@ -131,12 +145,16 @@ public final class ActivityAnalysis {
         .map(change -> change.getRef().getName())
         .filter(branch -> !view.isProtected(branch))
         .findFirst()
-        .ifPresent(branch -> creations.addCreation(view, branch, record.getActor().getLogin(), record.getWriterSite()));
+        .ifPresent(branch -> {
+          creations.addCreation(view, branch, record.getActor().getLogin(), record.getWriterSite());
+          creatorIdsByNewBranch.put(branch, record.getActor().getUserId());
+        });
   }
 
   /** An administrator's decision holds until the sites have created new branches against it. */
   private static boolean isManualGrant(ProjectRecord record) {
-    return record.getActor().getAdmin() && Scopes.isBranchScope(record.getChanges(0).getLease().getScope());
+    return record.getActor().getAdmin()
+        && Scopes.isBranchScope(record.getChanges(0).getLease().getScope());
   }
 
   private static boolean isDue(ProjectView view, String scope, String site) {
@@ -146,7 +164,10 @@ public final class ActivityAnalysis {
             .findRow(scope)
             .map(row -> !row.getSite().equals(site) && row.getHomeSite().isEmpty())
             .orElse(!scope.equals(Scopes.ALL_BRANCHES) || !site.equals(view.site()));
-    return due && !view.isClosed() && view.refs().find(scope).isEmpty() && CreationScopes.isMovable(view, scope, site);
+    return due
+        && !view.isClosed()
+        && view.refs().find(scope).isEmpty()
+        && CreationScopes.isMovable(view, scope, site);
   }
 
   private ReviewRate getRate(String site) {

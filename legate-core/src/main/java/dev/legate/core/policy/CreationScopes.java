@@ -1,21 +1,20 @@
 package dev.legate.core.policy;
 
 import com.google.common.collect.Iterables;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CreationHistory;
 import dev.legate.core.proto.PrefixCreators;
 import dev.legate.core.ref.Protection;
-import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Remembers which sites create branches under each prefix of one project. */
 public final class CreationScopes {
@@ -60,7 +59,7 @@ public final class CreationScopes {
   }
 
   /** Counts the creation of {@code branch} at {@code site}. */
- void addCreation(ProjectView view, String branch, String login, String site) {
+  void addCreation(ProjectView view, String branch, String login, String site) {
     List<String> ancestors = Scopes.listSelfAndAncestors(branch).stream().skip(1).toList();
     List<String> personalScopes = Scopes.listPersonalScopes(login);
     if (ancestors.stream()

@@ -1,7 +1,7 @@
 package dev.legate.core.ref;
 
-import dev.legate.core.lease.Scopes;
 import com.google.common.base.CharMatcher;
+import dev.legate.core.lease.Scopes;
 import java.util.BitSet;
 
 /**

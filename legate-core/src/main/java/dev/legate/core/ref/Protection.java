@@ -87,9 +87,8 @@ public final class Protection {
   public static Optional<BranchPattern> findPatternBlockingGrant(ProjectView view, String scope) {
     return view.state().getProtectionRulesList().stream()
         .map(rule -> new BranchPattern(rule.getPattern()))
-        .filter(pattern ->
-            matchesWithin(view, pattern, scope)
-                && !hasRowBelow(view, pattern, scope))
+        .filter(
+            pattern -> matchesWithin(view, pattern, scope) && !hasRowBelow(view, pattern, scope))
         .findFirst();
   }
 
@@ -128,7 +127,9 @@ public final class Protection {
         .toList();
   }
 
-  /** Returns whether a row that is narrower than {@code scope} covers all of the pattern's names. */
+  /**
+   * Returns whether a row that is narrower than {@code scope} covers all of the pattern's names.
+   */
   private static boolean hasRowBelow(ProjectView view, BranchPattern pattern, String scope) {
     String rowScope = view.leases().findLongestMatch(pattern.getEnclosingScope()).getScope();
     return Scopes.listSelfAndAncestors(rowScope).indexOf(scope) > 0;

@@ -1,11 +1,11 @@
 package dev.legate.core.ref;
 
 import com.google.common.collect.Maps;
-import dev.legate.core.lease.Placement;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Handoff;
+import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefState;
@@ -58,7 +58,8 @@ public final class PushHandler {
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
       Handoff.moveLeaseIfDue(context, previous);
-      if (context.command().getPush().getAtomic() && context.view().leases().findLoan(name).isPresent()) {
+      if (context.command().getPush().getAtomic()
+          && context.view().leases().findLoan(name).isPresent()) {
         Placement.advanceMove(context, name);
       }
     }
@@ -109,12 +110,14 @@ public final class PushHandler {
       requireBorrowedByPrimary(context, ownersByName);
       return;
     }
-    List<Refusal> causes = ownersByName.entrySet().stream()
+    List<Refusal> causes =
+        ownersByName.entrySet().stream()
             .map(entry ->
                 RefusedException.forOtherOwner(entry.getKey(), entry.getValue()).getRefusal())
             .toList();
     Refusal.Builder refusal =
-        singleOwner ? causes.getFirst().toBuilder()
+        singleOwner
+            ? causes.getFirst().toBuilder()
             : Refusal.newBuilder()
                 .setCode(Code.MIXED_OWNERS)
                 .setMessage("the refs have several owners: " + describeOwners(causes));
@@ -122,9 +125,11 @@ public final class PushHandler {
   }
 
   /** Only the primary can own any ref. An upload asks for the leases of its reviews itself. */
-  private static void requireBorrowedByPrimary(CommandContext context, Map<String, String> ownersByName) {
+  private static void requireBorrowedByPrimary(
+      CommandContext context, Map<String, String> ownersByName) {
     List<String> foreignNames =
-        List.copyOf(Maps.filterValues(ownersByName, owner -> !owner.equals(context.site())).keySet());
+        List.copyOf(
+            Maps.filterValues(ownersByName, owner -> !owner.equals(context.site())).keySet());
     context.requirePrimary(foreignNames.getFirst());
     List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
     if (!branches.isEmpty()) {

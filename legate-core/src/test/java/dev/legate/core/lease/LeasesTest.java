@@ -48,7 +48,8 @@ class LeasesTest extends TwoSiteFixture {
     frankfurt.accept(buildProtect("release-*"));
     frankfurt.grant("refs/heads", bangalore);
 
-    assertThat(Stream.of("release-1", "releases").map(frankfurt::getOwner)).containsExactly("frankfurt", "bangalore");
+    assertThat(Stream.of("release-1", "releases").map(frankfurt::getOwner))
+        .containsExactly("frankfurt", "bangalore");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.legate.core.policy;
 
-import dev.legate.core.proto.ScopeList;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -10,6 +8,8 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.ScopeList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CreationScopesTest extends TwoSiteFixture {
@@ -73,14 +73,21 @@ class CreationScopesTest extends TwoSiteFixture {
       createBranches(frankfurt, "WEB-%d-x".formatted(i), "feature/WEB-" + i, "jm_" + i);
     }
 
-    assertThat(Stream.of("PAY-9", "feature/PAY-9/x", "ar_x").map(bangalore::getOwner)).containsOnly("bangalore");
-    assertThat(Stream.of("WEB-9", "feature/WEB-9", "jm_x", "PAY", "PAYMENT-1").map(bangalore::getOwner)).containsOnly("frankfurt");
+    assertThat(Stream.of("PAY-9", "feature/PAY-9/x", "ar_x").map(bangalore::getOwner))
+        .containsOnly("bangalore");
+    assertThat(
+            Stream.of("WEB-9", "feature/WEB-9", "jm_x", "PAY", "PAYMENT-1")
+                .map(bangalore::getOwner))
+        .containsOnly("frankfurt");
   }
 
   @Test
   void administratorsGrantOutweighsEarlierCreations() {
     createBranches(bangalore, "feature/1", "feature/2", "feature/3");
-    grantScope(Command.newBuilder().setActor(TestSite.ADMIN).setGrantLease(Lease.newBuilder().setScope("refs/heads/feature").setSite("frankfurt")));
+    grantScope(
+        Command.newBuilder()
+            .setActor(TestSite.ADMIN)
+            .setGrantLease(Lease.newBuilder().setScope("refs/heads/feature").setSite("frankfurt")));
 
     createBranches(bangalore, "feature/4");
 
@@ -88,7 +95,9 @@ class CreationScopesTest extends TwoSiteFixture {
   }
 
   private void grantScope(Command.Builder grant) {
-    frankfurt.accept(Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes(grant.getGrantLease().getScope())));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setRecallScopes(ScopeList.newBuilder().addScopes(grant.getGrantLease().getScope())));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     frankfurt.accept(grant);

@@ -51,7 +51,8 @@ class BranchPatternTest {
   void findsNarrowestEnclosingScope() {
     assertThat(new BranchPattern("a/v[0-9]/b").getEnclosingScope()).isEqualTo("refs/heads/a");
     assertThat(new BranchPattern("release/v*").getEnclosingScope()).isEqualTo("refs/heads/release");
-    assertThat(new BranchPattern("release-*").getEnclosingScope()).isEqualTo("refs/heads/release-*");
+    assertThat(new BranchPattern("release-*").getEnclosingScope())
+        .isEqualTo("refs/heads/release-*");
     assertThat(new BranchPattern("main").getEnclosingScope()).isEqualTo("refs/heads/main");
   }
 

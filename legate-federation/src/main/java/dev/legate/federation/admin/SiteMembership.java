@@ -12,6 +12,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
@@ -29,13 +30,19 @@ public final class SiteMembership {
   private final Links links;
   private final SiteRecovery recovery;
   private final ProjectInitializer initializer;
+  private final Delegator delegator;
 
   public SiteMembership(
-      LocalSite site, Links links, SiteRecovery recovery, ProjectInitializer initializer) {
+      LocalSite site,
+      Links links,
+      SiteRecovery recovery,
+      ProjectInitializer initializer,
+      Delegator delegator) {
     this.site = site;
     this.links = links;
     this.recovery = recovery;
     this.initializer = initializer;
+    this.delegator = delegator;
   }
 
   /** Returns all sites in the order of joining, including retired ones. */
@@ -62,6 +69,7 @@ public final class SiteMembership {
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
     site.writeLocal(CATALOG_ID, LocalSite.put(Links.ADDRESSES_PREFIX + name, addresses));
     if (!topology.listPeers().contains(name)) {
+      delegator.revokeForSite(name);
       commitToCatalog(
           site.newCommand(CATALOG_ID)
               .setActor(actor)

@@ -11,12 +11,9 @@ import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.stream.LoggedRecord;
-import dev.legate.federation.FederationConfig;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.write.CommandRouter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -27,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Semaphore;
 
 /**
  * Refills review numbers and counts branch creations at the primary. It analyzes only projects with
@@ -37,18 +33,16 @@ public final class ActivityObserver implements RecordListener {
   private static final Duration ANALYSIS_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PROJECTS_PER_INTERVAL = 2000;
 
-  
-
   private static final int RECENT_PROJECT_COUNT = 1000;
 
   private record ChangedProject(int shardId, long position) {}
 
   private final LocalSite site;
-  
+  private final Delegator delegator;
+
   private final NumberReservations reservations;
   private final Counter refillCounter;
   private final Counter overflowCounter;
-  
 
   /** Followers keep this too, so that a new leader continues without a scan. */
   private final ConcurrentMap<Long, ChangedProject> changedProjects = new ConcurrentHashMap<>();
@@ -60,9 +54,10 @@ public final class ActivityObserver implements RecordListener {
               .<Long, Boolean>build()
               .asMap());
 
-  public ActivityObserver(LocalSite site,  MeterRegistry meters) {
+  public ActivityObserver(LocalSite site, Delegator delegator, MeterRegistry meters) {
     this.site = site;
-    
+    this.delegator = delegator;
+
     this.reservations = new NumberReservations(site.config().fixedNumberBlock());
     this.refillCounter = meters.counter("legate.numbers.refills");
     this.overflowCounter = meters.counter("legate.numbers.overflow");
@@ -153,6 +148,9 @@ public final class ActivityObserver implements RecordListener {
             .setProjectId(projectId)
             .setLocalWrite(analysis.toLocalWrite())
             .build());
+    if (site.config().leases().adaptiveCreationScopes()) {
+      analysis.planDelegations(site.catalog()).forEach(delegator::requestDelegation);
+    }
     return commands;
   }
 }

@@ -80,7 +80,8 @@ public final class LeaseDefaults {
 
   private Empty putAtPrimary(LeaseDefault leaseDefault) {
     String scope = leaseDefault.getScope();
-    if (!Scopes.isBranchScope(scope) || !Repository.isValidRefName(Scopes.getNamePrefix(scope) + "name")) {
+    if (!Scopes.isBranchScope(scope)
+        || !Repository.isValidRefName(Scopes.getNamePrefix(scope) + "name")) {
       throw new RefusedException(
           Code.INVALID, "scope \"%s\" is not refs/heads or refs/heads/PATH".formatted(scope));
     }

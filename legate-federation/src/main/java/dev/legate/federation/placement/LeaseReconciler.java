@@ -1,10 +1,5 @@
 package dev.legate.federation.placement;
 
-import dev.legate.core.policy.ActivityAnalysis;
-import java.util.ArrayList;
-import dev.legate.federation.write.CommandRouter;
-import dev.legate.core.proto.Lease;
-import dev.legate.federation.site.Tasks;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -14,7 +9,9 @@ import dev.legate.cluster.RecordListener;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.policy.ActivityAnalysis;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.Project;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -22,8 +19,10 @@ import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.LeaseSteps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +31,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Carries out the moves that {@link Placement} and {@link ActivityAnalysis} plan, at the primary's shard leaders. A project is
- * examined after each record that can misplace a lease, and then until no move remains. A new
- * leader examines all of its projects once, so nothing here needs to be durable.
+ * Carries out the moves that {@link Placement} and {@link ActivityAnalysis} plan, at the primary's
+ * shard leaders. A project is examined after each record that can misplace a lease, and then until
+ * no move remains. A new leader examines all of its projects once, so nothing here needs to be
+ * durable.
  */
 public final class LeaseReconciler implements RecordListener {
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -47,19 +47,24 @@ public final class LeaseReconciler implements RecordListener {
   private final LocalSite site;
   private final Links links;
   private final LeaseSteps leaseSteps;
- private final CommandRouter router;
- private final ActivityObserver activity;
+  private final CommandRouter router;
+  private final ActivityObserver activity;
   private final Set<Long> dirtyProjectIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastSweptProjectId = new AtomicLong(SWEEP_FINISHED);
   private final Set<ProjectScope> recentLoans;
 
-  public LeaseReconciler(LocalSite site, Links links, LeaseSteps leaseSteps, CommandRouter router, ActivityObserver activity) {
+  public LeaseReconciler(
+      LocalSite site,
+      Links links,
+      LeaseSteps leaseSteps,
+      CommandRouter router,
+      ActivityObserver activity) {
     this.site = site;
     this.links = links;
     this.leaseSteps = leaseSteps;
- this.router = router;
- this.activity = activity;
+    this.router = router;
+    this.activity = activity;
     this.recentLoans =
         Collections.newSetFromMap(
             CacheBuilder.newBuilder()
@@ -81,6 +86,10 @@ public final class LeaseReconciler implements RecordListener {
   @Override
   public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
     if (site.topology().isPrimary()) {
+      // The project has arrived from another shard.
+      if (records.isEmpty()) {
+        dirtyProjectIds.add(projectId);
+      }
       records.stream()
           .flatMap(logged -> EarlyRecords.flatten(logged.record()))
           .flatMap(record -> record.getChangesList().stream())
@@ -92,7 +101,11 @@ public final class LeaseReconciler implements RecordListener {
     if (!change.getLease().getHomeSite().isEmpty()) {
       recentLoans.add(new ProjectScope(projectId, change.getLease().getScope()));
     }
-    if (change.hasLease() || change.hasPin() || change.hasProtection() || change.hasSite() || ActivityAnalysis.isBranchCreation(change)) {
+    if (change.hasLease()
+        || change.hasPin()
+        || change.hasProtection()
+        || change.hasSite()
+        || ActivityAnalysis.isBranchCreation(change)) {
       dirtyProjectIds.add(projectId);
     }
   }
@@ -143,7 +156,9 @@ public final class LeaseReconciler implements RecordListener {
   /** Starts the moves that are possible now, and returns whether every lease is in place. */
   private boolean reconcileProject(long projectId) {
     boolean analyzed = !activity.hasUnanalyzedRecords(projectId);
- return site.readStale(projectId, view -> {
+    return site.readStale(
+        projectId,
+        view -> {
           List<Placement.Move> moves = Placement.planMoves(view);
           Map<String, List<String>> scopesByPeer =
               moves.stream()
@@ -155,11 +170,14 @@ public final class LeaseReconciler implements RecordListener {
                           move -> move.getPeer(site.name()),
                           mapping(Placement.Move::scope, toList())));
           List<Runnable> steps = new ArrayList<>();
-          scopesByPeer.forEach((peer, scopes) -> steps.add(() -> leaseSteps.placeAll(projectId, peer, scopes)));
-          List<Lease> grants = analyzed && learnsScopes() ? ActivityAnalysis.planScopeMoves(view) : List.of();
+          scopesByPeer.forEach(
+              (peer, scopes) -> steps.add(() -> leaseSteps.placeAll(projectId, peer, scopes)));
+          List<Lease> grants =
+              analyzed && learnsScopes() ? ActivityAnalysis.planScopeMoves(view) : List.of();
           grants.stream()
               .filter(grant -> canGrant(view, grant))
-              .forEach(grant -> steps.add(() -> router.moveLease(projectId, grant.getScope(), grant.getSite())));
+              .forEach(grant ->
+                  steps.add(() -> router.moveLease(projectId, grant.getScope(), grant.getSite())));
           if (!steps.isEmpty()) {
             runningProjectIds.add(projectId);
             site.tasks().start("place leases", () -> runSteps(projectId, steps));
@@ -169,14 +187,18 @@ public final class LeaseReconciler implements RecordListener {
   }
 
   private boolean learnsScopes() {
-    return site.config().leases().adaptiveCreationScopes() && !site.topology().listPeers().isEmpty();
+    return site.config().leases().adaptiveCreationScopes()
+        && !site.topology().listPeers().isEmpty();
   }
 
   private boolean canGrant(ProjectView view, Lease grant) {
     long latestMillis = site.clock().millis() - site.config().leases().minimumTenure().toMillis();
     return links.isReachable(grant.getSite())
         && links.isReachable(view.leases().getOwner(grant.getScope()))
-        && view.leases().findRow(grant.getScope()).filter(row -> row.getSinceMillis() > latestMillis).isEmpty();
+        && view.leases()
+            .findRow(grant.getScope())
+            .filter(row -> !row.getClaimed() && row.getSinceMillis() > latestMillis)
+            .isEmpty();
   }
 
   /**
@@ -196,8 +218,8 @@ public final class LeaseReconciler implements RecordListener {
   }
 
   private void runSteps(long projectId, List<Runnable> steps) {
- try {
- steps.stream().map(site.tasks()::runAsync).toList().forEach(Tasks::await);
+    try {
+      site.tasks().runConcurrently(steps, Runnable::run);
     } finally {
       runningProjectIds.remove(projectId);
     }

@@ -12,6 +12,7 @@ import dev.legate.core.policy.CreationScopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.ref.RefNames;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
@@ -24,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 
-/** Moves a user's personal scopes in a project to the site where the user starts to work on it. */
+/**
+ * Moves a user's personal scopes to the site where the user works: their rows in the project at
+ * hand, and their delegations for the projects that have no such rows.
+ */
 public final class PersonalScopes {
   private static final String CLAIM_PREFIX = "federation/personal/";
 
@@ -40,6 +44,7 @@ public final class PersonalScopes {
   private final LocalSite site;
   private final Links links;
   private final CommandRouter router;
+  private final Delegator delegator;
   private final Semaphore claimSlots = new Semaphore(MAX_CONCURRENT_CLAIMS);
   private final Set<ProjectUser> recentlyChecked =
       Collections.newSetFromMap(
@@ -49,10 +54,11 @@ public final class PersonalScopes {
               .<ProjectUser, Boolean>build()
               .asMap());
 
-  public PersonalScopes(LocalSite site, Links links, CommandRouter router) {
+  public PersonalScopes(LocalSite site, Links links, CommandRouter router, Delegator delegator) {
     this.site = site;
     this.links = links;
     this.router = router;
+    this.delegator = delegator;
   }
 
   /** Starts a claim if one may be due. One that is skipped or fails recurs at the next activity. */
@@ -72,6 +78,7 @@ public final class PersonalScopes {
               boolean finished = false;
               try {
                 finished = tryClaim(user);
+                requestDelegations(login);
               } finally {
                 claimSlots.release();
                 if (!finished) {
@@ -79,6 +86,16 @@ public final class PersonalScopes {
                 }
               }
             });
+  }
+
+  private void requestDelegations(String login) {
+    Scopes.listPersonalScopes(login)
+        .forEach(scope -> delegator.requestDelegation(scope, site.name()));
+    String namePrefix = RefNames.BRANCH_PREFIX + login + "-";
+    String scope = Scopes.ofNamesStartingWith(namePrefix);
+    if (Scopes.getNamePrefix(scope).equals(namePrefix)) {
+      delegator.requestDelegation(scope, site.name());
+    }
   }
 
   private boolean tryClaim(ProjectUser user) {

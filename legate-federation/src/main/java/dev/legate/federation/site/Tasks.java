@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -62,6 +63,13 @@ public final class Tasks implements AutoCloseable {
     List<CompletableFuture<R>> futures =
         inputs.stream().map(input -> supplyAsync(() -> function.apply(input))).toList();
     return futures.stream().map(Tasks::await).toList();
+  }
+
+  public <T> void runConcurrently(Collection<T> inputs, Consumer<T> action) {
+    inputs.stream()
+        .map(input -> runAsync(() -> action.accept(input)))
+        .toList()
+        .forEach(Tasks::await);
   }
 
   public boolean isRunning() {

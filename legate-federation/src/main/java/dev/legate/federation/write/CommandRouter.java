@@ -12,7 +12,6 @@ import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -45,7 +44,7 @@ public final class CommandRouter {
   private final ProjectInitializer initializer;
   private final RemoteAttempts attempts;
   private final NumberRefills numbers;
- private final Timer forwardTimer;
+  private final Timer forwardTimer;
 
   public CommandRouter(
       LocalSite site,
@@ -64,7 +63,7 @@ public final class CommandRouter {
     this.initializer = initializer;
     this.attempts = attempts;
     this.numbers = new NumberRefills(site, links, this::execute);
- this.forwardTimer =
+    this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
   }
@@ -124,9 +123,8 @@ public final class CommandRouter {
     Command command = initialCommand;
     long projectId = command.getProjectId();
     numbers.refillIfShort(command);
- for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
-      CommandResult result =
-          LeaseSteps.isStep(command) ? leaseSteps.submit(command) : site.cluster().submit(command);
+    for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
+      CommandResult result = leaseSteps.submit(command);
       if (!result.hasRefusal()) {
         return result;
       }
@@ -196,8 +194,6 @@ public final class CommandRouter {
         .addAllCauses(notOwner.getCausesList().stream().map(this::toDisconnected).toList())
         .build();
   }
-
-  
 
   private void acquireScopes(Command command, List<String> scopes) {
     long projectId = command.getProjectId();

@@ -35,6 +35,7 @@ public final class LeaseSteps {
   private final HandoffLimiter handoffs;
   private final StreamScheduler streams;
   private final SiteCalls calls;
+  private final DelegationGuard delegations;
 
   public LeaseSteps(
       LocalSite site,
@@ -47,17 +48,19 @@ public final class LeaseSteps {
     this.handoffs = handoffs;
     this.streams = streams;
     this.calls = calls;
+    this.delegations = new DelegationGuard(site, links, calls);
   }
 
-  static boolean isStep(Command command) {
+  /** Submits any command at this site, after the precautions that its kind needs. */
+  CommandResult submit(Command command) {
     return switch (command.getKindCase()) {
-      case GRANT_LEASE, LEND_LEASE, RELEASE_SCOPE, PLACE_SCOPES -> true;
-      default -> false;
+      case GRANT_LEASE, LEND_LEASE, RELEASE_SCOPE, PLACE_SCOPES ->
+          delegations.submit(command, this::startStep);
+      default -> delegations.submit(command, site.cluster()::submit);
     };
   }
 
-  /** Submits a command for which {@link #isStep} holds. */
-  CommandResult submit(Command command) {
+  private CommandResult startStep(Command command) {
     long projectId = command.getProjectId();
     String peer = site.read(projectId, view -> findOtherSite(view, command));
     if (command.hasGrantLease() && !peer.equals(command.getForwarding().getSite())) {
@@ -70,7 +73,7 @@ public final class LeaseSteps {
   public void placeAll(long projectId, String peer, List<String> scopes) {
     probePeer(projectId, peer, scopes);
     for (ScopeList batch : partition(scopes)) {
-      requireAccepted(submitStep(peer, site.newCommand(projectId).setPlaceScopes(batch).build()));
+      submitBatch(peer, site.newCommand(projectId).setPlaceScopes(batch));
     }
   }
 
@@ -97,8 +100,7 @@ public final class LeaseSteps {
   void recallAll(long projectId, Map<String, List<String>> scopesByOwner) {
     scopesByOwner.forEach((owner, scopes) -> {
       for (ScopeList batch : partition(scopes)) {
-        requireAccepted(
-            submitStep(owner, site.newCommand(projectId).setRecallScopes(batch).build()));
+        submitBatch(owner, site.newCommand(projectId).setRecallScopes(batch));
       }
     });
     // A replica releases in the commit that applies the recall.
@@ -111,6 +113,10 @@ public final class LeaseSteps {
     if (site.loadTopology().listPeers().contains(peer)) {
       Preparation.run(() -> calls.synchronize(peer, projectId, scopes.toArray(String[]::new)));
     }
+  }
+
+  private void submitBatch(String peer, Command.Builder command) {
+    requireAccepted(delegations.submit(command.build(), checked -> submitStep(peer, checked)));
   }
 
   private CommandResult submitStep(String peer, Command command) {

@@ -1,16 +1,17 @@
 package dev.legate.federation.write;
 
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
-import java.util.function.Consumer;
+import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.core.proto.SiteState;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
-import java.util.Optional;
-import dev.legate.core.proto.ReserveNumbers;
-import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.proto.SiteState;
 import dev.legate.federation.site.Tasks;
-import java.util.concurrent.TimeUnit;
 import dev.legate.federation.site.Topology;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /** Requests review numbers for a command, instead of waiting for the refill in the background. */
 final class NumberRefills {
   private final LocalSite site;
@@ -31,12 +32,17 @@ final class NumberRefills {
     if (count > 0
         && !topology.isPrimary()
         && links.isReachable(topology.getPrimary())
-        && readBlocks(projectId).filter(blocks -> ReviewNumbers.countReserved(blocks) < count).isPresent()) {
+        && readBlocks(projectId)
+            .filter(blocks -> ReviewNumbers.countReserved(blocks) < count)
+            .isPresent()) {
       Tasks.await(
           site.tasks()
               .runAsync(() -> requestNumbers(projectId, count))
               .exceptionally(_ -> null)
-              .completeOnTimeout(null, site.config().linkTimeout().dividedBy(2).toMillis(), TimeUnit.MILLISECONDS));
+              .completeOnTimeout(
+                  null,
+                  site.config().linkTimeout().dividedBy(2).toMillis(),
+                  TimeUnit.MILLISECONDS));
     }
   }
 
@@ -52,16 +58,20 @@ final class NumberRefills {
             .setSite(site.name())
             .setCount(ReviewNumbers.MINIMUM_RESERVE + extraCount)
             .setIncarnation(site.getIncarnation(site.name()));
-    executor.accept(Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build());
+    executor.accept(
+        Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build());
   }
 
   private Optional<SiteState> readBlocks(long projectId) {
-    return site.readStale(projectId, view -> view.findSite(site.name()).map(ReviewNumbers::getLatestIncarnation));
+    return site.readStale(
+        projectId, view -> view.findSite(site.name()).map(ReviewNumbers::getLatestIncarnation));
   }
 
   private static int countPossibleReviews(Command command) {
     return command.getReview().hasCreate()
         ? 1
-        : command.getPush().getUpdatesList().stream().mapToInt(update -> update.getReviewUpload().getCommitsCount()).sum();
+        : command.getPush().getUpdatesList().stream()
+            .mapToInt(update -> update.getReviewUpload().getCommitsCount())
+            .sum();
   }
 }

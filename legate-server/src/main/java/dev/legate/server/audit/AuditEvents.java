@@ -41,6 +41,12 @@ final class AuditEvents {
       case REF -> Stream.of(describeRef(change.getRef()));
       case LEASE -> Stream.of(describeLease("lease.assign", change.getLease()));
       case LEASE_RECALLED -> Stream.of(describeLease("lease.recall", change.getLeaseRecalled()));
+      case DELEGATION ->
+          Stream.of(
+                  createEvent("lease.delegate")
+                      .put("scope", change.getDelegation().getScope())
+                      .put("site", change.getDelegation().getSite()))
+              .filter(_ -> !change.getDelegation().hasTransfer());
       case PIN ->
           Stream.of(
               createEvent("lease.pin")

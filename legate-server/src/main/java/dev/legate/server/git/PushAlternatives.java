@@ -26,7 +26,7 @@ record PushAlternatives(
 
   /** Returns a command that works in spite of {@code refusal}, or nothing if there is none. */
   List<String> suggestAlternative(RefUpdate update, Refusal refusal) {
-    
+
     if (!RefNames.isBranch(update.getName()) || update.getNewId().isEmpty()) {
       return List.of();
     }

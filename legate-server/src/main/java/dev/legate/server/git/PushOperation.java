@@ -94,8 +94,7 @@ final class PushOperation {
           refuseAll(updates, refusal);
         }
       }
-      // Here the causes only name the owner, while the refusal says why it is unreachable.
-      case SITE_DISCONNECTED -> refuseAll(updates, refusal);
+
       default -> {
         List<RefUpdate> remaining =
             updates.stream().filter(update -> !causesByName.containsKey(update.getName())).toList();

@@ -3,11 +3,13 @@ package dev.legate.server.site;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.DelegationView;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
@@ -57,7 +59,10 @@ final class LeaseRoutes {
     routes.post(LEASES_PATH + "/unpin", administrator, this::unpinLease);
   }
 
-  /** Accepts {@code refs/heads/a}, {@code a}, {@code a/}, and for a prefix {@code a-} or {@code a-*}. */
+  /**
+   * Accepts {@code refs/heads/a}, {@code a}, {@code a/}, and for a prefix {@code a-} or {@code
+   * a-*}.
+   */
   static String parseScope(@Nullable String name) {
     if (name == null || name.isEmpty()) {
       throw HttpError.invalid("scope is required");
@@ -72,7 +77,7 @@ final class LeaseRoutes {
       throw HttpError.invalid("scope \"%s\" is not a valid ref name or prefix".formatted(name));
     }
     return prefix ? scope + "*" : scope;
- }
+  }
 
   static String readScopeParam(RequestContext request) {
     return parseScope(request.queryParam("scope").orElse(null));
@@ -162,11 +167,22 @@ final class LeaseRoutes {
 
   private void explain(RequestContext request, String scope) {
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
-      String owner = project.view().leases().getOwner(scope);
+      ObjectNode lease = LeaseJson.describe(project.view(), scope);
+      new DelegationView(cluster.catalog().tables())
+          .findUnclaimed(project.view(), scope)
+          .filter(delegation -> federation.sites().contains(delegation.getSite()))
+          .ifPresent(delegation ->
+              lease
+                  .put("site", delegation.getSite())
+                  .put("matchedScope", delegation.getScope())
+                  .put(
+                      "reason",
+                      "%s is delegated to that site in all projects"
+                          .formatted(delegation.getScope())));
+      String owner = lease.path("site").asText();
       String remoteWrites = federation.isConnected(owner) ? "forwarded" : "refused";
       request.respond(
-          LeaseJson.describe(project.view(), scope)
-              .put("writesHere", owner.equals(federation.site()) ? "local" : remoteWrites));
+          lease.put("writesHere", owner.equals(federation.site()) ? "local" : remoteWrites));
     }
   }
 }

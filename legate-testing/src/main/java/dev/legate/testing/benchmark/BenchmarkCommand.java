@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark;
 
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
+import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,
       NewBranchBenchmark.class,
+      BranchNameBenchmark.class,
       CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,

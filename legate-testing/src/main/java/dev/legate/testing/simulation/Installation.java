@@ -41,6 +41,7 @@ final class Installation {
   private final List<SimulatedSite> sites;
   private final Ledger ledger;
   private final LeaseLedger leaseLedger;
+  private SimulatedDelegation delegation = new SimulatedDelegation();
   private long recordCount;
 
   private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {
@@ -66,8 +67,15 @@ final class Installation {
   }
 
   Installation copy() {
-    return new Installation(
-        sites.stream().map(SimulatedSite::copy).toList(), ledger.copy(), leaseLedger.copy());
+    Installation copy =
+        new Installation(
+            sites.stream().map(SimulatedSite::copy).toList(), ledger.copy(), leaseLedger.copy());
+    copy.delegation = delegation.copy();
+    return copy;
+  }
+
+  SimulatedDelegation delegation() {
+    return delegation;
   }
 
   List<SimulatedSite> sites() {
@@ -117,6 +125,10 @@ final class Installation {
 
   @CanIgnoreReturnValue
   Outcome execute(SimulatedSite site, Command.Builder command) {
+    if (delegation.blocksCommand(site, command)) {
+      // An empty command yields a refusal.
+      return site.apply(Command.newBuilder());
+    }
     Outcome outcome = site.apply(command);
     Refusal refusal = outcome.result().getRefusal();
     Violation.check(
@@ -236,6 +248,7 @@ final class Installation {
   void restoreBackup(SimulatedSite site) {
     site.restoreBackup();
     ledger.removeDestroyedRecords(sites);
+    leaseLedger.removeDestroyedRows(sites);
     for (SimulatedSite peer : listPeers(site)) {
       acknowledge(peer, site, site.getApplied(), true);
       acknowledge(site, peer, peer.getApplied(), true);
@@ -281,6 +294,8 @@ final class Installation {
 
   /** Runs healthy links and the primary's reconciler until neither has work left. */
   void runUntilIdle() {
+    drainStreams();
+    delegation.settle(this);
     for (int round = 0; round < MAX_PLACEMENT_ROUND_COUNT; round++) {
       drainStreams();
       if (execute(primary(), Commands.createPlacement(primary().view())).records().isEmpty()) {

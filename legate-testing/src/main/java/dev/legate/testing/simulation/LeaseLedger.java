@@ -12,6 +12,7 @@ import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -42,11 +43,21 @@ final class LeaseLedger {
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
         expectedOwners.put(
             new RowVersion(row.getScope(), row.getEpoch(), row.getSite()),
-            permanent
-                ? row.getSite()
+            permanent || row.getClaimed()
+                ? getHomeSite(row)
                 : getExpectedOwner(row.getScope(), row.getEpoch() - 1, record.getOrigin()));
       }
     }
+  }
+
+  /** Forgets the rows whose every copy was destroyed, because their epochs will be reused. */
+  void removeDestroyedRows(List<SimulatedSite> sites) {
+    expectedOwners
+        .keySet()
+        .removeIf(version ->
+            sites.stream()
+                .flatMap(site -> site.view().leases().findRow(version.scope()).stream())
+                .noneMatch(row -> row.getEpoch() >= version.epoch()));
   }
 
   /** Checks the primary's state once no request and no record is in flight. */
@@ -87,6 +98,11 @@ final class LeaseLedger {
         "review %d does not follow its source branch %s",
         review.getNumber(),
         review.getSourceBranch());
+  }
+
+  /** A protection rule or a pin can keep a claimed scope from its delegate. */
+  private static String getHomeSite(Lease row) {
+    return row.getClaimed() && !row.getHomeSite().isEmpty() ? row.getHomeSite() : row.getSite();
   }
 
   private String getExpectedOwner(String scope, long epoch, String site) {

@@ -55,6 +55,7 @@ public final class ModelSearch {
     String primary = sites.getFirst();
     for (String site : sites) {
       addSiteSteps(site);
+      addDelegationSteps(site);
     }
     for (String replica : sites.subList(1, sites.size())) {
       addLinkSteps(primary, replica);
@@ -77,8 +78,13 @@ public final class ModelSearch {
         primary,
         "reconciles",
         installation -> Commands.createPlacement(installation.primary().view()));
-    SCOPES.stream().filter(RefNames::isBranch).forEach(name -> addCommand(primary, "protects " + name,
-            _ -> Commands.createProtect(RefNames.shortenBranch(name))));
+    SCOPES.stream()
+        .filter(RefNames::isBranch)
+        .forEach(name ->
+            addCommand(
+                primary,
+                "protects " + name,
+                _ -> Commands.createProtect(RefNames.shortenBranch(name))));
   }
 
   /**
@@ -140,6 +146,28 @@ public final class ModelSearch {
           return Command.newBuilder()
               .setReview(ReviewCommand.newBuilder().setNumber(number).setMerge(merge));
         });
+  }
+
+  private void addDelegationSteps(String site) {
+    steps.add(
+        new Step(
+            "a delegation begins to move to " + site,
+            1,
+            (installation, _) -> installation.delegation().beginTransfer(installation, site)));
+    steps.add(
+        new Step(
+            site + " advances the transfer",
+            0,
+            (installation, _) ->
+                installation
+                    .delegation()
+                    .advanceTransfer(installation, installation.getSite(site))));
+    steps.add(
+        new Step(
+            site + " claims",
+            1,
+            (installation, _) ->
+                installation.delegation().tryClaim(installation, installation.getSite(site))));
   }
 
   private void addSiteSteps(String site) {
@@ -311,6 +339,7 @@ public final class ModelSearch {
     Hasher hasher = Hashing.murmur3_128().newHasher().putInt(state.budget());
     state.installation().ledger().listReviewNumbers().forEach(hasher::putInt);
     state.installation().sites().forEach(site -> site.addFingerprint(hasher));
+    state.installation().delegation().addFingerprint(hasher);
     return hasher.hash();
   }
 

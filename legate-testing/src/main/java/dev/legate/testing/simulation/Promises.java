@@ -22,12 +22,15 @@ final class Promises {
   /** Checks what must hold after every step, for the given ref names. */
   static void checkSafety(Installation installation, List<String> refNames) {
     List<SimulatedSite> sites = installation.listActiveSites();
-    List<ProjectView> writers =
-        sites.stream().filter(site -> !site.isRecovering()).map(SimulatedSite::view).toList();
+
     List<String> existingNames = new ArrayList<>();
     for (String name : refNames) {
       List<ProjectView> owners =
-          writers.stream()
+          sites.stream()
+              .filter(site -> !site.isRecovering())
+              .filter(site ->
+                  !installation.delegation().blocksCommand(site, Commands.createRecall(name)))
+              .map(SimulatedSite::view)
               .filter(view -> view.leases().getOwner(name).equals(view.site()))
               .toList();
       Violation.check(owners.size() <= 1, "P2: %s has %d owners", name, owners.size());

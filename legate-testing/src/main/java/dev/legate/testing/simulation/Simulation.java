@@ -94,6 +94,7 @@ public final class Simulation {
       }
       long recordCount = installation.recordCount();
       runStep();
+      advanceDelegation();
       if (installation.recordCount() != recordCount) {
         Promises.checkSafety(installation, Workload.REF_NAMES);
       }
@@ -133,6 +134,19 @@ public final class Simulation {
       crash(site);
     } else {
       advanceDisaster(site);
+    }
+  }
+
+  /** Transfers begin early, while the scope is still likely to have no row. */
+  private void advanceDelegation() {
+    SimulatedDelegation delegation = installation.delegation();
+    SimulatedSite site = workload.choose(installation.sites());
+    if (timeMillis == 1 || random.nextInt(100) == 0) {
+      delegation.beginTransfer(installation, site.name());
+    } else if (random.nextInt(4) == 0
+        && !delegation.advanceTransfer(installation, site)
+        && random.nextInt(8) == 0) {
+      delegation.tryClaim(installation, site);
     }
   }
 

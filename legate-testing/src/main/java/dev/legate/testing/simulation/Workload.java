@@ -30,7 +30,9 @@ final class Workload {
               "heads/a",
               "heads/a/b",
               "heads/a/b/c",
-              "heads/a/d-e", "heads/e-f", "heads/e-f/g",
+              "heads/a/b-c",
+              "heads/e-f",
+              "heads/e-f/g",
               "heads/bangalore/f",
               "heads/austin/g",
               "tags/v1")
@@ -43,9 +45,12 @@ final class Workload {
           "refs/heads/a",
           "refs/heads/a/b",
           "refs/heads/a/b/c",
-          "refs/heads/a/d-*", "refs/heads/e-*", "refs/heads/e-f",
+          "refs/heads/a/b-*",
+          "refs/heads/e-*",
+          "refs/heads/e-f",
           "refs/heads/main");
-  private static final List<String> PATTERNS = List.of("a", "a/b", "a/*", "a/**", "e-*", "*", "main");
+  private static final List<String> PATTERNS =
+      List.of("a", "a/b", "a/*", "a/**", "e-*", "*", "main");
 
   private final Random random;
   private long objectCount;

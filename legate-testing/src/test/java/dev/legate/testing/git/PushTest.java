@@ -2,7 +2,6 @@ package dev.legate.testing.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -80,8 +79,6 @@ class PushTest {
     String commitId = git.commitFile("a", "1", "First");
     git.run("tag", "--annotate", "--message", "Release", "v1");
     git.run("notes", "add", "--message", "Tested");
-
-    
 
     git.run("push", "origin", "HEAD:" + BRANCH, "v1", "refs/notes/commits");
 

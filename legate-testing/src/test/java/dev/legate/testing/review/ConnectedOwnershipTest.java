@@ -1,10 +1,11 @@
 package dev.legate.testing.review;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.legate.testing.cluster.TestSite;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** While the link is up, users do not notice which site owns what. */
 class ConnectedOwnershipTest {

@@ -1,0 +1,77 @@
+package dev.legate.testing.federation;
+
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a site learns in one project applies to projects that it has never written. */
+class DelegationTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestSite frankfurt = cluster.primary();
+  private final TestSite bangalore = cluster.replica();
+  private final TestUser jonas = cluster.createUser("jonas");
+  private final TestUser ravi = cluster.createUser("ravi");
+  private final TestProject untouched = cluster.createProjectWithMain(jonas, ravi);
+  private final String ticketKey = "PAY" + Integer.toUnsignedString(ravi.login().hashCode());
+  private final List<String> names =
+      List.of(
+          ravi.login() + "/x",
+          "users/" + ravi.login() + "/x",
+          ravi.login() + "-fix",
+          ticketKey + "-9-x");
+
+  DelegationTest() {
+    TestProject known = cluster.createProjectWithMain(jonas, ravi);
+    for (int number = 1; number <= 3; number++) {
+      new TrackedBranch(ravi, known, ticketKey + "-" + number).push(bangalore);
+    }
+    for (String name : names) {
+      waitUntil(
+          "the delegation of " + name,
+          () -> new TrackedBranch(ravi, untouched, name).getOwner(bangalore).equals("bangalore"));
+    }
+  }
+
+  @Test
+  void namesWorkInAProjectThatIsFirstClonedDuringACut(@TempDir Path directory) {
+    assertThat(frankfurt.api(jonas).get(untouched.legateApiPath("/leases")).toString())
+        .doesNotContain(ravi.login(), ticketKey);
+    cluster.cutLinkAndAwaitDetection();
+    StockGit git = StockGit.inDirectory(directory);
+    git.run("clone", bangalore.remoteUrl(ravi, untouched), ".");
+    String primaryUrl = frankfurt.remoteUrl(jonas, untouched);
+
+    for (String name : names) {
+      git.run("push", "origin", "HEAD:refs/heads/" + name);
+      assertThat(
+              git.tryRun("push", primaryUrl, "HEAD:refs/heads/" + name, "HEAD:refs/heads/other")
+                  .stderr())
+          .contains("rejected", "bangalore");
+    }
+    assertThat(git.tryRun("push", primaryUrl, "HEAD:refs/heads/users").isSuccessful()).isFalse();
+    assertThat(git.listRemoteRefs(primaryUrl)).containsKey("refs/heads/other");
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+    assertThat(git.listRemoteRefs(primaryUrl)).isEqualTo(git.listRemoteRefs("origin"));
+  }
+
+  @Test
+  void anotherSiteCanUseTheNamesWhileConnected() {
+    for (String name : names) {
+      TrackedBranch branch = new TrackedBranch(jonas, untouched, name);
+      branch.push(frankfurt);
+      branch.verifyContent(frankfurt);
+    }
+  }
+}
