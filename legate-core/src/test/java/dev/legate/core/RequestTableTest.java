@@ -10,6 +10,7 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.PushPart;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
@@ -89,6 +90,20 @@ class RequestTableTest extends TwoSiteFixture {
 
     expireRowsAfter(Duration.ofDays(2));
     frankfurt.expectRefusal(write, Code.CONFLICT);
+  }
+
+  @Test
+  void expiresRowsOnlyInTheShardWhereTheProjectIsActive() {
+    frankfurt.accept(buildClose(forward("first")));
+    Command.Builder step = Command.newBuilder();
+    step.getPlacementStepBuilder().setEpoch(1).setKind(PlacementStep.Kind.FREEZE);
+    frankfurt.accept(step);
+    assertThat(new ShardView(frankfurt.store).listExpiredRequests(Long.MAX_VALUE, 1)).isEmpty();
+
+    step.getPlacementStepBuilder().setKind(PlacementStep.Kind.ACTIVATE);
+    frankfurt.accept(step);
+    expireRowsAfter(Duration.ofDays(31));
+    frankfurt.accept(forward("first"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.ProjectPlacement;
 import dev.legate.core.proto.ProjectPlacement.State;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.stream.LogRetention;
@@ -155,6 +156,7 @@ public final class ProjectPlacements {
 
   private static void setIndexed(MutableTables project, boolean indexed) {
     LogRetention.setIndexed(project, indexed);
+    RequestTable.setIndexed(project, indexed);
     ReviewStateMachine.setIndexed(project, indexed);
   }
 

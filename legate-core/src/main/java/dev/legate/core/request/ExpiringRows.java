@@ -6,6 +6,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.RequestExpiry;
 import dev.legate.core.proto.RequestRow;
+import dev.legate.core.proto.RequestRowOrBuilder;
 
 /**
  * Writes rows of the request table together with the shard's expiry index. A row holds until a
@@ -27,16 +28,21 @@ final class ExpiringRows {
 
   /** Stores {@code row} until {@code expiryMillis}, or until the row that it replaces expires. */
   void putRow(String key, RequestRow.Builder row, long expiryMillis) {
-    row.setExpiryMillis(Math.max(expiryMillis, deleteRow(key).getExpiryMillis()));
+    row.setKey(key).setExpiryMillis(Math.max(expiryMillis, deleteRow(key).getExpiryMillis()));
     tables.put(RequestView.ROWS, Key.of(key), row.build());
-    shardTables.put(
+    setIndexed(row, true);
+  }
+
+  void setIndexed(RequestRowOrBuilder row, boolean indexed) {
+    shardTables.putOrDelete(
         ShardView.REQUEST_EXPIRIES,
-        createIndexKey(row.getExpiryMillis(), tables.projectId(), key),
+        createIndexKey(row.getExpiryMillis(), tables.projectId(), row.getKey()),
         RequestExpiry.newBuilder()
             .setExpiryMillis(row.getExpiryMillis())
             .setProjectId(tables.projectId())
-            .setKey(key)
-            .build());
+            .setKey(row.getKey())
+            .build(),
+        indexed);
   }
 
   /** Returns the deleted row, or the default instance if there was none. */

@@ -122,6 +122,14 @@ public final class RequestTable {
     tables.delete(RequestView.ROWS, Key.of(record.getRequestId()));
   }
 
+  /** Enters the project's rows in the shard's expiry index, or removes them from it. */
+  public static void setIndexed(MutableTables tables, boolean indexed) {
+    ExpiringRows rows = new ExpiringRows(tables);
+    tables
+        .list(RequestView.ROWS, Key.ofPrefix(RowKeys.EXPIRING))
+        .forEach(row -> rows.setIndexed(row, indexed));
+  }
+
   /** Deletes a bounded number of the shard's rows that expire by {@code nowMillis}. */
   public void deleteExpired(long nowMillis) {
     rows.deleteExpired(nowMillis);

@@ -4,10 +4,13 @@ import dev.legate.core.proto.CommandOrBuilder;
 
 /** The keys of the request table. The key of a {@code position} row is the request ID itself. */
 final class RowKeys {
+  /** Starts the key of each row that expires. No request ID starts with it. */
+  static final String EXPIRING = "~";
+
   private RowKeys() {}
 
   static String ofLocalWrite(String requestId) {
-    return "local:" + requestId;
+    return EXPIRING + "local:" + requestId;
   }
 
   /** Omits a push's generation, so that running a push again first settles its earlier attempt. */
@@ -20,23 +23,23 @@ final class RowKeys {
   }
 
   static String ofUnanswered(String id) {
-    return "unanswered:" + id;
+    return EXPIRING + "unanswered:" + id;
   }
 
   static String ofCanceled(String attemptId) {
-    return "canceled:" + attemptId;
+    return EXPIRING + "canceled:" + attemptId;
   }
 
   static String ofPush(String contentId, long generation) {
-    return "push:" + contentId + ":" + generation;
+    return EXPIRING + "push:" + contentId + ":" + generation;
   }
 
   static String ofRefWatchers(String refName, String objectId) {
-    return "watchers:" + refName + ":" + objectId;
+    return EXPIRING + "watchers:" + refName + ":" + objectId;
   }
 
   static String ofReviewWatchers(int number) {
-    return "watchers:" + number;
+    return EXPIRING + "watchers:" + number;
   }
 
   static String ofGeneration(long userId) {

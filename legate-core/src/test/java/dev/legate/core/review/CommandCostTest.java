@@ -191,6 +191,9 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.setAdoptIncarnation(true));
+      measure(command ->
+          command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
+      measure(command -> command.setExpireRequests(true));
       measure(command -> command.setClearStreamFault(true));
       measure(command ->
           command.getJoinSitesBuilder().addSites(frankfurt.name).addSites(bangalore.name));

@@ -196,7 +196,9 @@ public final class PushService {
       }
       admission.getCurrentTask().beginWrite();
       // No HTTP proxy repeats a request once its response has begun.
-      output.flush();
+      if (push.origin().client() == PushClient.NOT_REPEATING) {
+        output.flush();
+      }
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
       new PushOperation(executor, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);

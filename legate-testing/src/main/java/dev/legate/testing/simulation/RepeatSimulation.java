@@ -75,6 +75,8 @@ public final class RepeatSimulation {
       runOnAny(recentPushes, this::startCopy);
     } else if (percentile < 38) {
       runOnAny(runningCopies, SimulatedRequest::startAttempt);
+    } else if (percentile < 40) {
+      network.stallMessage();
     } else if (percentile < 68) {
       network.deliverMessage();
     } else if (percentile < 94) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Messages in flight. Any of them may be lost, duplicated, reordered or cut off one way. */
 final class SimulatedNetwork {
@@ -26,6 +27,7 @@ final class SimulatedNetwork {
   private final Random random;
   private final double faultProbability;
   private final List<Message> messages = new ArrayList<>();
+  private @Nullable Message stalledMessage;
   private final Set<Route> cutRoutes = new HashSet<>();
 
   SimulatedNetwork(Random random) {
@@ -52,6 +54,15 @@ final class SimulatedNetwork {
     }
     if (!drawFault() && !isCut(message.route())) {
       message.delivery().run();
+    }
+  }
+
+  /** Holds back the newest message until the next call, as a paused node would. */
+  void stallMessage() {
+    Message resumed = stalledMessage;
+    stalledMessage = messages.isEmpty() ? null : messages.removeLast();
+    if (resumed != null) {
+      add(resumed);
     }
   }
 

@@ -48,7 +48,10 @@ final class SimulatedPush {
                     .getContentId()
                     .equals(push.getPushPart().getContentId()))
             .filter(earlier ->
-                earlier.listAnswers().stream().anyMatch(answer -> !namesOpenReview(site, answer)))
+                earlier.listAnswers().stream()
+                    .anyMatch(answer ->
+                        answer.hasRefusal()
+                            || (answer.getSequence() > 0 && !namesOpenReview(site, answer))))
             .toList();
   }
 

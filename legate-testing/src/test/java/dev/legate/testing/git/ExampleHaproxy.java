@@ -46,15 +46,16 @@ final class ExampleHaproxy implements AutoCloseable {
             .replace("/etc/haproxy", directory.toString())
             .replace("bind :443", "bind 127.0.0.1:" + httpsPort)
             .replace("bind :2022", "bind 127.0.0.1:" + findFreePort())
-            .replace("port 8080", "port " + nodePort);
+            .replaceAll("(?<=:|port )8080\\b", Integer.toString(nodePort))
+            .replaceAll(":2222\\b", ":" + findFreePort());
     for (int number = 1; number <= 3; number++) {
       TestNode node = site.node(number - 1);
-      String address = "127.0.1.%d:%d".formatted(number, nodePort);
+      String host = "127.0.1." + number;
       config =
-          config.replaceAll("fra%d.example.com:\\d+".formatted(number), address)
+          config.replace("fra%d.example.com".formatted(number), host)
               + formatTlsTerminator(
                   node.name(),
-                  address,
+                  host + ":" + nodePort,
                   issueCertificate(authority, node.name()),
                   route.apply(node));
     }

@@ -1,17 +1,25 @@
 package dev.legate.testing.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock Git behind the shipped HAProxy configuration. */
 class HaproxyTest {
@@ -42,6 +50,81 @@ class HaproxyTest {
       git.run("push", "origin", "main");
       git.run("fetch", "--refetch", "origin", "main");
       assertThat(git.resolveRevision("FETCH_HEAD")).isEqualTo(commitId);
+    }
+  }
+
+  @Test
+  void repeatsPushWhoseNodeDiesButNoOtherWrite() throws IOException {
+    git.run("push", "origin", "main");
+    for (String userAgent : List.of("git/2.39.5", "Other")) {
+      try (var proxy = new ResponseDroppingProxy(site.node(0).url(), () -> {});
+          var haproxy =
+              new ExampleHaproxy(
+                  proxyDirectory.resolve(userAgent), site, _ -> proxy.getAuthority())) {
+        haproxy.configureRemote(git, user, project);
+        boolean isGit = userAgent.startsWith("git");
+
+        // Git itself repeats nothing on a new connection.
+        var result =
+            git.tryRun(
+                "-c",
+                "http.userAgent=" + userAgent,
+                "-c",
+                "http.version=HTTP/1.1",
+                "-c",
+                "http.extraHeader=Connection: close",
+                "push",
+                "origin",
+                "main:" + userAgent);
+
+        assertThat(proxy.countPushes()).isEqualTo(isGit ? 2 : 1);
+        assertThat(result.stderr()).contains(isGit ? "new branch" : "502");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenNodeFailsNoSmallPushOrFetch(boolean usesHaproxy) throws IOException {
+    AtomicBoolean running = new AtomicBoolean(true);
+    try (var haproxy =
+        new ExampleHaproxy(proxyDirectory, site, node -> node.url().getAuthority())) {
+      if (usesHaproxy) {
+        haproxy.configureRemote(git, user, project);
+      }
+      AtomicInteger pushCount = new AtomicInteger();
+      CompletableFuture<Void> developer =
+          CompletableFuture.runAsync(
+              () -> {
+                while (running.get()) {
+                  String commitId =
+                      git.commitFile("file", "Version " + pushCount.get(), "Change the file");
+                  git.run("push", "origin", "main");
+                  assertThat(git.listRemoteRefs("origin"))
+                      .containsEntry("refs/heads/main", commitId);
+                  pushCount.incrementAndGet();
+                }
+              },
+              Thread.ofPlatform()::start);
+      Runnable awaitPushes =
+          () -> {
+            int expectedCount = pushCount.get() + 5;
+            await()
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> pushCount.get() >= expectedCount || developer.isDone());
+          };
+
+      try {
+        for (TestNode node : site.nodes()) {
+          awaitPushes.run();
+          cluster.process(node).pause();
+          awaitPushes.run();
+          cluster.recoverFromFaults();
+        }
+      } finally {
+        running.set(false);
+      }
+      developer.join();
     }
   }
 

@@ -1,6 +1,10 @@
 package dev.legate.cli.local.network;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -17,6 +21,7 @@ final class BackendPool {
 
   private final List<InetSocketAddress> backends;
   private final Set<InetSocketAddress> readyBackends = ConcurrentHashMap.newKeySet();
+  private final Multiset<InetSocketAddress> missedProbes = ConcurrentHashMultiset.create();
   private int connectionCount;
 
   BackendPool(List<InetSocketAddress> backends) {
@@ -38,13 +43,22 @@ final class BackendPool {
     return ready;
   }
 
+  boolean hasReadyBackend() {
+    return !readyBackends.isEmpty();
+  }
+
+  /** Returns the number of probes since the last one that got any answer. */
+  int countMissedProbes(InetSocketAddress backend) {
+    return missedProbes.count(backend);
+  }
+
   /** Runs until the thread is interrupted. */
   void pollReadiness(InetSocketAddress backend) {
     URI url = URI.create("http://%s:%d".formatted(backend.getHostString(), backend.getPort()));
     RestClient client = new RestClient(url, null).withTimeout(PROBE_TIMEOUT);
     try {
       while (true) {
-        if (client.isAvailable("/readyz")) {
+        if (probeReadiness(client, backend)) {
           readyBackends.add(backend);
         } else {
           readyBackends.remove(backend);
@@ -53,6 +67,19 @@ final class BackendPool {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean probeReadiness(RestClient client, InetSocketAddress backend) {
+    try {
+      boolean isReady = client.send("GET", "/readyz", null).isSuccessful();
+      missedProbes.setCount(backend, 0);
+      return isReady;
+    } catch (CommandException e) {
+      // A process that is gone has closed its connections, and its successor must keep its own.
+      missedProbes.setCount(
+          backend, e.getCause() instanceof ConnectException ? 0 : countMissedProbes(backend) + 1);
+      return false;
     }
   }
 }

@@ -1,13 +1,12 @@
 package dev.legate.cli.local.network;
 
-import static java.net.StandardSocketOptions.SO_KEEPALIVE;
 import static java.net.StandardSocketOptions.TCP_NODELAY;
 import static java.nio.channels.SelectionKey.OP_ACCEPT;
 import static java.nio.channels.SelectionKey.OP_CONNECT;
 import static java.nio.channels.SelectionKey.OP_READ;
 import static java.nio.channels.SelectionKey.OP_WRITE;
-import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 
+import com.google.common.base.Stopwatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,16 +16,21 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.Iterator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A TCP load balancer over the ready nodes of a site.
+ * A TCP load balancer over the ready nodes of a site. If a node dies or freezes, reads and small
+ * pushes that wait for it go to another node, and its other connections are closed.
  *
  * <p>It is on the path of every push, so it is one event loop with one shared buffer: relaying a
  * message costs one wake-up, one read and one write.
@@ -34,8 +38,13 @@ import org.slf4j.LoggerFactory;
 public final class LoadBalancer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LoadBalancer.class);
   private static final int ACCEPT_BACKLOG = 4096;
-  private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int BUFFER_BYTES = 256 * 1024;
+
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
+  private static final int MISSED_PROBES_TO_REPEAT = 2;
+
+  /** Later than in production, because the nodes of a local cluster can starve each other. */
+  private static final int MISSED_PROBES_TO_CLOSE = 12;
 
   private interface EventHandler {
     void handleEvent(SelectionKey key);
@@ -45,6 +54,7 @@ public final class LoadBalancer implements Closeable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("load-balancer").factory());
+  private final Set<Connection> connections = new HashSet<>();
   private final Selector selector;
   private final ServerSocketChannel listener;
   private final BackendPool pool;
@@ -77,8 +87,14 @@ public final class LoadBalancer implements Closeable {
 
   private void runEventLoop() {
     try (selector) {
+      Stopwatch sinceSweep = Stopwatch.createStarted();
       while (!Thread.interrupted()) {
-        selector.select(key -> ((EventHandler) key.attachment()).handleEvent(key));
+        selector.select(
+            key -> ((EventHandler) key.attachment()).handleEvent(key), SWEEP_INTERVAL.toMillis());
+        if (sinceSweep.elapsed().compareTo(SWEEP_INTERVAL) >= 0) {
+          sinceSweep.reset().start();
+          List.copyOf(connections).forEach(Connection::leaveSilentBackend);
+        }
       }
       for (SelectionKey key : selector.keys()) {
         key.channel().close();
@@ -92,70 +108,13 @@ public final class LoadBalancer implements Closeable {
     try {
       SocketChannel client = listener.accept();
       if (client != null) {
-        connectToNextBackend(configure(client), pool.orderCandidates().iterator());
+        Connection connection = new Connection(configure(client));
+        connections.add(connection);
+        connection.connectToNextBackend();
       }
     } catch (IOException e) {
       logger.warn("Accept failed", e);
     }
-  }
-
-  private void connectToNextBackend(SocketChannel client, Iterator<InetSocketAddress> candidates) {
-    while (candidates.hasNext()) {
-      try {
-        SocketChannel backend = configure(SocketChannel.open());
-        // A backend that loses power closes nothing. Only a probe ends its connections.
-        backend.setOption(SO_KEEPALIVE, true).setOption(TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-        // On loopback, a connection is established at once unless the accept queue is full.
-        if (backend.connect(candidates.next()) || backend.finishConnect()) {
-          startRelay(client, backend);
-        } else {
-          EventHandler connector = _ -> finishConnecting(client, backend, candidates);
-          backend.register(selector, OP_CONNECT, connector);
-        }
-        return;
-      } catch (IOException e) {
-        logger.debug("Backend refused a connection", e);
-      }
-    }
-    closeChannel(client);
-  }
-
-  private void finishConnecting(
-      SocketChannel client, SocketChannel backend, Iterator<InetSocketAddress> candidates) {
-    try {
-      if (backend.finishConnect()) {
-        startRelay(client, backend);
-      }
-    } catch (IOException e) {
-      connectToNextBackend(client, candidates);
-    }
-  }
-
-  private void startRelay(SocketChannel client, SocketChannel backend) throws IOException {
-    SelectionKey clientKey = client.register(selector, OP_READ);
-    SelectionKey backendKey = backend.register(selector, OP_READ);
-    Pipe requests = new Pipe(clientKey, backendKey);
-    Pipe responses = new Pipe(backendKey, clientKey);
-    clientKey.attach((EventHandler) key -> relay(key, requests, responses));
-    backendKey.attach((EventHandler) key -> relay(key, responses, requests));
-  }
-
-  private static void relay(SelectionKey key, Pipe inbound, Pipe outbound) {
-    try {
-      if (key.isValid() && key.isWritable()) {
-        outbound.writePending();
-      }
-      if (key.isValid() && key.isReadable()) {
-        inbound.transfer();
-      }
-      if (!inbound.hasEnded || !outbound.hasEnded) {
-        return;
-      }
-    } catch (IOException e) {
-      logger.debug("Connection reset", e);
-    }
-    closeChannel(inbound.source);
-    closeChannel(inbound.destination);
   }
 
   private static SocketChannel configure(SocketChannel channel) throws IOException {
@@ -171,38 +130,169 @@ public final class LoadBalancer implements Closeable {
     }
   }
 
+  /** A client's connection, which can outlast connections to several backends. */
+  private final class Connection {
+    private final SocketChannel client;
+    private final PendingRequest request = new PendingRequest();
+    private final List<InetSocketAddress> triedAddresses = new ArrayList<>();
+    private @Nullable SocketChannel backend;
+
+    Connection(SocketChannel client) {
+      this.client = client;
+    }
+
+    void connectToNextBackend() {
+      for (InetSocketAddress address : pool.orderCandidates()) {
+        if (!triedAddresses.contains(address) && tryConnect(address)) {
+          return;
+        }
+      }
+      close();
+    }
+
+    void leaveSilentBackend() {
+      int missedCount = pool.countMissedProbes(triedAddresses.getLast());
+      if (missedCount >= MISSED_PROBES_TO_REPEAT
+          && pool.hasReadyBackend()
+          && request.isRepeatable()) {
+        connectToNextBackend();
+      } else if (missedCount >= MISSED_PROBES_TO_CLOSE) {
+        close();
+      }
+    }
+
+    private boolean tryConnect(InetSocketAddress address) {
+      triedAddresses.add(address);
+      closeBackend();
+      try {
+        // Until the relay starts, the client's events would go to the previous backend.
+        client.register(selector, 0, (EventHandler) _ -> {});
+        SocketChannel channel = configure(SocketChannel.open());
+        backend = channel;
+        // On loopback, a connection is established at once unless the accept queue is full.
+        if (channel.connect(address) || channel.finishConnect()) {
+          startRelay(channel);
+        } else {
+          channel.register(selector, OP_CONNECT, (EventHandler) _ -> finishConnecting(channel));
+        }
+        return true;
+      } catch (IOException e) {
+        logger.debug("Backend refused a connection", e);
+        return false;
+      }
+    }
+
+    private void finishConnecting(SocketChannel channel) {
+      try {
+        if (channel.finishConnect()) {
+          startRelay(channel);
+        }
+      } catch (IOException e) {
+        connectToNextBackend();
+      }
+    }
+
+    private void startRelay(SocketChannel channel) throws IOException {
+      SelectionKey clientKey = client.register(selector, OP_READ);
+      SelectionKey backendKey = channel.register(selector, OP_READ);
+      Pipe requests = new Pipe(clientKey, backendKey, request::appendBytes);
+      Pipe responses = new Pipe(backendKey, clientKey, _ -> noteResponse());
+      clientKey.attach((EventHandler) key -> relay(key, requests, responses));
+      backendKey.attach((EventHandler) key -> relay(key, requests, responses));
+      requests.writeData(request.copyBytes());
+    }
+
+    private void noteResponse() {
+      request.clear();
+      triedAddresses.subList(0, triedAddresses.size() - 1).clear();
+    }
+
+    private void relay(SelectionKey key, Pipe requests, Pipe responses) {
+      boolean isBroken = false;
+      try {
+        requests.handleEvent(key);
+        responses.handleEvent(key);
+        requests.propagateEnd();
+        if (responses.hasEnded && !request.isRepeatable()) {
+          responses.propagateEnd();
+        }
+      } catch (IOException e) {
+        logger.debug("Connection reset", e);
+        isBroken = true;
+      }
+      if ((isBroken || responses.hasEnded) && !requests.hasEnded && request.isRepeatable()) {
+        connectToNextBackend();
+      } else if (isBroken || (requests.hasEnded && responses.hasEnded)) {
+        close();
+      }
+    }
+
+    private void close() {
+      connections.remove(this);
+      closeChannel(client);
+      closeBackend();
+    }
+
+    private void closeBackend() {
+      if (backend != null) {
+        closeChannel(backend);
+      }
+    }
+  }
+
   /** One direction of a connection. It stops reading while the destination is full. */
   private final class Pipe {
     private final SelectionKey sourceKey;
     private final SelectionKey destinationKey;
     private final SocketChannel source;
     private final SocketChannel destination;
+    private final Consumer<ByteBuffer> observer;
     private @Nullable ByteBuffer pending;
     private boolean hasEnded;
 
-    Pipe(SelectionKey sourceKey, SelectionKey destinationKey) {
+    Pipe(SelectionKey sourceKey, SelectionKey destinationKey, Consumer<ByteBuffer> observer) {
+      this.observer = observer;
       this.sourceKey = sourceKey;
       this.destinationKey = destinationKey;
       source = (SocketChannel) sourceKey.channel();
       destination = (SocketChannel) destinationKey.channel();
     }
 
-    void transfer() throws IOException {
+    void handleEvent(SelectionKey key) throws IOException {
+      if (key.equals(destinationKey) && key.isValid() && key.isWritable()) {
+        writePending();
+      }
+      if (key.equals(sourceKey) && key.isValid() && key.isReadable()) {
+        transfer();
+      }
+    }
+
+    private void transfer() throws IOException {
       if (source.read(buffer.clear()) < 0) {
         hasEnded = true;
         sourceKey.interestOpsAnd(~OP_READ);
-        destination.shutdownOutput();
         return;
       }
-      destination.write(buffer.flip());
-      if (buffer.hasRemaining()) {
-        pending = ByteBuffer.allocate(buffer.remaining()).put(buffer).flip();
+      observer.accept(buffer.flip());
+      writeData(buffer);
+    }
+
+    void propagateEnd() throws IOException {
+      if (hasEnded) {
+        destination.shutdownOutput();
+      }
+    }
+
+    void writeData(ByteBuffer data) throws IOException {
+      destination.write(data);
+      if (data.hasRemaining()) {
+        pending = ByteBuffer.allocate(data.remaining()).put(data).flip();
         sourceKey.interestOpsAnd(~OP_READ);
         destinationKey.interestOpsOr(OP_WRITE);
       }
     }
 
-    void writePending() throws IOException {
+    private void writePending() throws IOException {
       if (pending != null) {
         destination.write(pending);
         if (!pending.hasRemaining()) {

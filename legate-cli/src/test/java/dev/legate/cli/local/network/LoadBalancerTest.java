@@ -17,11 +17,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class LoadBalancerTest {
@@ -63,6 +66,48 @@ class LoadBalancerTest {
     new Random(1).nextBytes(body);
 
     assertThat(postOnNewConnection(body).body()).isEqualTo(body);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/git-upload-pack, git/2.39.5, want, true",
+    "/git-receive-pack, git/2.39.5, report-status-v2, true",
+    "/git-receive-pack, git/2.25.1, report-status, false",
+    "/git-receive-pack, JGit/7.1.0, report-status-v2, false",
+    "/comments, git/2.39.5, report-status-v2, false",
+  })
+  void repeatsOnlyReadsAndRecognizedPushes(
+      String path, String userAgent, String body, boolean expectsRepeat) {
+    AtomicInteger requestCount = new AtomicInteger();
+    for (HttpServer backend : backends) {
+      backend.createContext(
+          "/project",
+          exchange -> {
+            try (exchange) {
+              exchange.getRequestBody().readAllBytes();
+              if (requestCount.incrementAndGet() > 1) {
+                exchange.sendResponseHeaders(204, -1);
+              }
+            }
+          });
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://localhost:" + balancer.getPort() + "/project" + path))
+            .header("User-Agent", userAgent)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      boolean succeeded =
+          client
+              .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+              .handle((_, failure) -> failure == null)
+              .join();
+
+      assertThat(succeeded).isEqualTo(expectsRepeat);
+      assertThat(requestCount).hasValue(expectsRepeat ? 2 : 1);
+    }
   }
 
   private List<String> sampleBackends() throws Exception {

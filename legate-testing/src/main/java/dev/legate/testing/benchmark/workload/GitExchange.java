@@ -6,6 +6,7 @@ import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.client.RefCommand;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,8 @@ import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
@@ -58,13 +61,14 @@ final class GitExchange implements Closeable {
               + exchange.url.getPath()
               + "/info/refs?service=git-receive-pack"
               + exchange.headers;
-      byte[] body = encodeRequest(command, pack);
       exchange.send(get, new byte[0], 401, "");
-      exchange.send(
-          get + exchange.authorization,
-          new byte[0],
-          200,
-          command.oldId().name() + " " + command.ref());
+      String advertisement =
+          exchange.send(
+              get + exchange.authorization,
+              new byte[0],
+              200,
+              command.oldId().name() + " " + command.ref());
+      byte[] body = encodeRequest(command, advertisement, pack);
       exchange.send(
           exchange.formatPost("git-receive-pack", body), body, 200, "ok " + command.ref());
     }
@@ -139,7 +143,8 @@ final class GitExchange implements Closeable {
         + "\r\n";
   }
 
-  private static byte[] encodeRequest(RefCommand command, byte[] pack) throws IOException {
+  private static byte[] encodeRequest(RefCommand command, String advertisement, byte[] pack)
+      throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream(pack.length + 256);
     PacketLineOut packets = new PacketLineOut(body);
     packets.writeString(
@@ -148,7 +153,10 @@ final class GitExchange implements Closeable {
             + command.newId().name()
             + " "
             + command.ref()
-            + "\0 report-status side-band-64k quiet");
+            + "\0 report-status side-band-64k quiet"
+            + Stream.of(" report-status-v2", " object-format=sha1", " agent=")
+                .filter(advertisement::contains)
+                .collect(Collectors.joining()));
     packets.end();
     body.write(pack);
     return body.toByteArray();
@@ -170,7 +178,8 @@ final class GitExchange implements Closeable {
     socket.getOutputStream().write(Bytes.concat((head + "\r\n").getBytes(UTF_8), body));
   }
 
-  private void send(String head, byte[] body, int status, String text) throws IOException {
+  @CanIgnoreReturnValue
+  private String send(String head, byte[] body, int status, String text) throws IOException {
     writeRequest(head, body);
     HttpMessage response = HttpMessage.read(new BufferedInputStream(socket.getInputStream()));
     if ("close".equals(response.headers().get("connection"))) {
@@ -182,5 +191,6 @@ final class GitExchange implements Closeable {
           "Expected status %d with \"%s\", received %s: %.300s"
               .formatted(status, text, response.startLine(), response.body()));
     }
+    return response.body();
   }
 }
