@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Permission;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders accounts and projects with every field that GitHub's schemas require. */
 public final class GitHubJson {
+  public static final String LABEL_COLOR = "ededed";
+
   private static final ImmutableList<String> REPOSITORY_COLLECTIONS =
       ImmutableList.of(
           "contributors",
@@ -87,6 +90,10 @@ public final class GitHubJson {
     return Base64.getEncoder().encodeToString((type + ":" + id).getBytes(UTF_8));
   }
 
+  public static String formatReviewNodeId(Project project, int number) {
+    return formatNodeId("PullRequest", project.getId() + "/" + number);
+  }
+
   public static ObjectNode renderPermissions(Permission permission) {
     return createObject()
         .put("admin", permission.includes(Permission.ADMIN))
@@ -110,6 +117,10 @@ public final class GitHubJson {
 
   public String getHtmlUrl(Project project) {
     return baseUrl + "/" + project.getOwnerLogin() + "/" + project.getName();
+  }
+
+  public String getSshUrl(Project project) {
+    return sshBaseUrl + "/" + CatalogNames.formatFullName(project) + ".git";
   }
 
   /** Renders GitHub's "simple user". */
@@ -170,7 +181,7 @@ public final class GitHubJson {
             .put("clone_url", htmlUrl + ".git")
             .put("git_url", htmlUrl + ".git")
             .put("svn_url", htmlUrl)
-            .put("ssh_url", sshBaseUrl + "/" + fullName + ".git")
+            .put("ssh_url", getSshUrl(project))
             .put("created_at", formatTime(project.getCreatedAtMillis()))
             .put("updated_at", formatTime(project.getUpdatedAtMillis()))
             .put(

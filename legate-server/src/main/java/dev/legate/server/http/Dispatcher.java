@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
-import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.RefusedException;
 import dev.legate.server.auth.Principal;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.ClientStalledException;
@@ -74,7 +72,7 @@ final class Dispatcher {
         serve(route, request, origin);
       }
     } catch (IOException | RuntimeException e) {
-      HttpError error = toHttpError(route, e);
+      HttpError error = HttpError.findExpected(e).orElseGet(() -> toHttpError(route, e));
       if (error.status() == 503 && !origin.proxied()) {
         // A TCP load balancer can send only a new connection to a healthy node.
         http.header("Connection", "close");
@@ -106,6 +104,9 @@ final class Dispatcher {
       request.receiveBody();
       request.task().beginWrite();
     }
+    if (!origin.proxied()) {
+      request.setForwarder(() -> proxy.forwardUnlessLocal(request, route));
+    }
     // This needs the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
     route.handler().handle(request);
@@ -134,10 +135,6 @@ final class Dispatcher {
 
   private static HttpError toHttpError(Route route, Exception exception) {
     return switch (exception) {
-      case HttpError error -> error;
-      case RefusedException refused -> HttpError.of(refused.getRefusal());
-      case OutcomeUnknownException unknown ->
-          new HttpError(504, "outcome_unknown", String.valueOf(unknown.getMessage()));
       case HttpResponseException rejected ->
           new HttpError(rejected.getStatus(), "bad_request", String.valueOf(rejected.getMessage()));
       default -> {
@@ -146,10 +143,7 @@ final class Dispatcher {
               CLIENT_CLOSED_REQUEST, "client_closed", "The client disconnected or stalled");
         }
         logger.error("{} {} failed", route.method().name(), route.path(), exception);
-        yield new HttpError(
-            500,
-            "internal_error",
-            "Internal error; the server log has the cause under request " + MDC.get("request"));
+        yield HttpError.internal();
       }
     };
   }

@@ -1,7 +1,11 @@
 package dev.legate.server.http;
 
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import java.util.Locale;
+import java.util.Optional;
+import org.slf4j.MDC;
 
 /** An error response: its status, a stable code for programs and a message for people. */
 public final class HttpError extends RuntimeException {
@@ -38,6 +42,26 @@ public final class HttpError extends RuntimeException {
   /** A well-formed request with an unacceptable value. */
   public static HttpError invalid(String message) {
     return new HttpError(422, "invalid", message);
+  }
+
+  /** The caller must log the cause. */
+  public static HttpError internal() {
+    return new HttpError(
+        500,
+        "internal_error",
+        "Internal error; the server log has the cause under request " + MDC.get("request"));
+  }
+
+  /** Translates the failures that services use to report an outcome. */
+  public static Optional<HttpError> findExpected(Throwable failure) {
+    return Optional.ofNullable(
+        switch (failure) {
+          case HttpError error -> error;
+          case RefusedException refused -> of(refused.getRefusal());
+          case OutcomeUnknownException unknown ->
+              new HttpError(504, "outcome_unknown", String.valueOf(unknown.getMessage()));
+          default -> null;
+        });
   }
 
   public static HttpError of(Refusal refusal) {

@@ -112,18 +112,14 @@ final class ProxyExchange {
     ProxyRequestPart.Builder part = ProxyRequestPart.newBuilder().setHead(head);
     if (length >= 0 && length <= NodeProxy.CHUNK_BYTES) {
       part.setLast(true)
-          .setContent(UnsafeByteOperations.unsafeWrap(openBody().readNBytes((int) length)));
+          .setContent(
+              UnsafeByteOperations.unsafeWrap(request.openBodyForProxy().readNBytes((int) length)));
     }
     return part.build();
   }
 
-  /** Only the serving node repeats the authorization, because only it knows the outcome. */
-  private InputStream openBody() throws IOException {
-    return request.task().watchInput(request.http().req().getInputStream());
-  }
-
   private void sendBody(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
-    InputStream body = openBody();
+    InputStream body = request.openBodyForProxy();
     byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
     int unmarkedBytes = 0;
     boolean acknowledgementPending = false;

@@ -57,6 +57,10 @@ final class RequestBody {
     return new RequestBody(content.toByteString());
   }
 
+  InputStream openContent() {
+    return content.newInput();
+  }
+
   Map<String, List<String>> parseForm() {
     Map<String, List<String>> fields = new LinkedHashMap<>();
     int fieldCount = 0;

@@ -41,6 +41,10 @@ public final class RequestContext {
     void writeTo(T output) throws IOException;
   }
 
+  interface Forwarder {
+    boolean forwardUnlessLocal() throws IOException;
+  }
+
   private final Context http;
   private final RequestOrigin origin;
   private @Nullable Principal principal;
@@ -49,6 +53,7 @@ public final class RequestContext {
   private String csrfToken = "";
   private Task task = Task.UNLIMITED;
   private @Nullable RequestBody body;
+  private Forwarder forwarder = () -> false;
 
   RequestContext(Context http, RequestOrigin origin) {
     this.http = http;
@@ -77,6 +82,15 @@ public final class RequestContext {
   public ProjectAccess access() {
     checkState(access != null, "The route has no project rule: path=%s", http.path());
     return access;
+  }
+
+  /**
+   * For a handler that learns its project from the body: has a node that holds the project serve
+   * the request and returns true, unless this node holds it or the request came from another node.
+   */
+  public boolean forwardToHolder(ProjectAccess project) throws IOException {
+    access = project;
+    return forwarder.forwardUnlessLocal();
   }
 
   /** Returns the URL of this site for use in links, without a trailing slash. */
@@ -258,6 +272,15 @@ public final class RequestContext {
 
   void setRevalidator(Revalidator revalidator) {
     this.revalidator = revalidator;
+  }
+
+  void setForwarder(Forwarder forwarder) {
+    this.forwarder = forwarder;
+  }
+
+  /** Only the serving node repeats the authorization, because only it knows the outcome. */
+  InputStream openBodyForProxy() throws IOException {
+    return body == null ? task.watchInput(http.req().getInputStream()) : body.openContent();
   }
 
   void setTask(Task task) {

@@ -4,6 +4,8 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.graphql.GraphRoutes;
+import dev.legate.server.graphql.GraphServices;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.AutoMergeWorker;
 import dev.legate.server.merge.MergeChecker;
@@ -38,6 +40,7 @@ public final class ReviewModule implements AutoCloseable {
   private final SearchIndexer indexer;
   private final ReviewSearch search;
   private final PullRenderers renderers;
+  private final GraphServices graphServices;
 
   /** Creates the module, which must happen before the cluster and the federation start. */
   public ReviewModule(
@@ -71,6 +74,16 @@ public final class ReviewModule implements AutoCloseable {
     search =
         new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
+    graphServices =
+        new GraphServices(
+            cluster,
+            catalog.catalog(),
+            catalog.authorizer(),
+            catalog.organizations(),
+            services,
+            mergeChecker,
+            merges,
+            search);
   }
 
   public ReviewServices services() {
@@ -102,6 +115,7 @@ public final class ReviewModule implements AutoCloseable {
     new ReviewRoutes(services, merges, renderers).register(routes);
     new DraftRoutes(services, renderers).register(routes);
     new SearchRoutes(search, services.users()).register(routes);
+    new GraphRoutes(graphServices).register(routes);
     new GerritRoutes(search).register(routes);
   }
 

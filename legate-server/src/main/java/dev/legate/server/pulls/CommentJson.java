@@ -5,7 +5,6 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.Verdict;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.http.Json;
@@ -53,7 +52,7 @@ final class CommentJson {
     Review review = context.reviews().getReview(comment.getReviewNumber());
     return renderPullFields(
             comment, links.getPullUrl(review.getNumber()) + "/reviews/" + comment.getId())
-        .put("state", formatState(review, comment))
+        .put("state", GitHubStates.getVoteState(review, comment))
         .put("commit_id", context.reviews().getRevision(review, comment.getRevision()).getHeadId())
         .put("submitted_at", ReviewLinks.formatTime(comment.getCreated()));
   }
@@ -125,17 +124,6 @@ final class CommentJson {
     if (!location.outdated()) {
       object.put("line", location.line());
     }
-  }
-
-  private static String formatState(Review review, Comment summary) {
-    if (summary.getVerdict() == Verdict.NO_VERDICT) {
-      return "COMMENTED";
-    }
-    if (review.getVotesList().stream()
-        .noneMatch(vote -> vote.getUser().equals(summary.getAuthor()))) {
-      return "DISMISSED";
-    }
-    return summary.getVerdict() == Verdict.APPROVE ? "APPROVED" : "CHANGES_REQUESTED";
   }
 
   private ObjectNode renderPullFields(Comment comment, String url) {

@@ -8,7 +8,6 @@ import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.review.MergeBlocker.Kind;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.Json;
@@ -93,23 +92,12 @@ final class PullJson {
       return pull.putNull("mergeable").put("mergeable_state", "unknown");
     }
     MergeCheck check = context.checkMerge(review);
-    return pull.put(
-            "mergeable", !check.hasBlocker(Kind.CONFLICT) && !check.hasBlocker(Kind.TARGET_MISSING))
-        .put("mergeable_state", formatMergeableState(check));
+    return pull.put("mergeable", GitHubStates.isMergeable(check))
+        .put("mergeable_state", GitHubStates.getMergeState(check));
   }
 
   ArrayNode renderRequestedReviewers(Review review) {
     return links.renderUsers(Reviews.listRequestedReviewers(review));
-  }
-
-  private static String formatMergeableState(MergeCheck check) {
-    if (check.hasBlocker(Kind.CONFLICT)) {
-      return "dirty";
-    }
-    if (check.hasBlocker(Kind.DRAFT)) {
-      return "draft";
-    }
-    return check.isMergeable() ? "clean" : "blocked";
   }
 
   private ObjectNode renderBranch(String ref, String commitId) {

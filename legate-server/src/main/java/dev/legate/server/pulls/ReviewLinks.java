@@ -13,7 +13,6 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.Reviews;
-import dev.legate.server.auth.Permission;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.Json;
 import dev.legate.server.repository.CommitJson;
@@ -22,7 +21,6 @@ import java.util.List;
 
 /** The URLs of a project's reviews, and the JSON that needs no Git objects. */
 record ReviewLinks(GitHubJson json, Project project) {
-  private static final String LABEL_COLOR = "ededed";
 
   static String formatTime(WriteStamp stamp) {
     return GitHubJson.formatTime(stamp.getTimeMillis());
@@ -44,9 +42,8 @@ record ReviewLinks(GitHubJson json, Project project) {
     return json.getHtmlUrl(project) + "/pull/" + number;
   }
 
-  /** Bots trust a "COLLABORATOR" to trigger builds, so only users with write permission are one. */
   String getAssociation(ReviewUsers users, ReviewUser user) {
-    return users.hasPermission(project, user.getId(), Permission.WRITE) ? "COLLABORATOR" : "NONE";
+    return GitHubStates.getAssociation(users, project, user);
   }
 
   ObjectNode renderUser(ReviewUser user) {
@@ -62,10 +59,10 @@ record ReviewLinks(GitHubJson json, Project project) {
     long id = Integer.toUnsignedLong(Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt());
     return Json.object()
         .put("id", id)
-        .put("node_id", GitHubJson.formatNodeId("Label", id))
+        .put("node_id", GitHubJson.formatNodeId("Label", name))
         .put("url", getApiUrl() + "/labels/" + CommitJson.escapePath(name))
         .put("name", name)
-        .put("color", LABEL_COLOR)
+        .put("color", GitHubJson.LABEL_COLOR)
         .put("default", false)
         .putNull("description")
         .putNull("archived_at")
@@ -82,7 +79,7 @@ record ReviewLinks(GitHubJson json, Project project) {
     ObjectNode object =
         Json.object()
             .put("id", review.getId())
-            .put("node_id", GitHubJson.formatNodeId("PullRequest", review.getId()))
+            .put("node_id", GitHubJson.formatReviewNodeId(project, number))
             .put("number", number)
             .put("html_url", getHtmlUrl(number))
             .put("comments_url", getIssueUrl(number) + "/comments")

@@ -18,6 +18,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jgit.lib.Constants;
@@ -41,6 +42,14 @@ final class ContentRoutes {
         PATH + "/contents/<path>",
         READ,
         opener.wrap(request -> getContent(request, request.context().pathParam("path"))));
+    routes.get(
+        PATH + "/readme",
+        READ,
+        opener.wrap(request -> getReadme(request, List.of(".github", "", "docs"))));
+    routes.get(
+        PATH + "/readme/<path>",
+        READ,
+        opener.wrap(request -> getReadme(request, List.of(request.context().pathParam("path")))));
     routes.get(PATH + "/git/blobs/{sha}", READ, opener.wrap(ContentRoutes::getBlob));
     routes.get(PATH + "/git/trees/<ref>", READ, opener.wrap(ContentRoutes::getTree));
   }
@@ -70,9 +79,31 @@ final class ContentRoutes {
         .set("_links", Json.object().put("self", url).put("git", gitUrl).put("html", htmlUrl));
   }
 
+  private static CommitInfo resolveRequestedCommit(RepositoryRequest request) throws IOException {
+    return request.resolveCommit(request.context().queryParam("ref").orElse(Constants.HEAD));
+  }
+
+  private static void getReadme(RepositoryRequest request, List<String> directories)
+      throws IOException {
+    CommitInfo commit = resolveRequestedCommit(request);
+    for (String path : directories) {
+      Optional<TreeEntry> directory =
+          request.browser().findEntry(request.repository(), commit, path);
+      if (directory.isPresent() && directory.get().kind() == TreeEntry.Kind.DIRECTORY) {
+        for (TreeEntry child :
+            request.browser().listDirectory(request.repository(), directory.get())) {
+          if (child.kind() == TreeEntry.Kind.FILE && child.name().matches("(?i)readme(\\.\\w+)?")) {
+            getContent(request, child.path());
+            return;
+          }
+        }
+      }
+    }
+    throw HttpError.notFound("No README found");
+  }
+
   private static void getContent(RepositoryRequest request, String path) throws IOException {
-    CommitInfo commit =
-        request.resolveCommit(request.context().queryParam("ref").orElse(Constants.HEAD));
+    CommitInfo commit = resolveRequestedCommit(request);
     TreeEntry entry =
         request
             .browser()

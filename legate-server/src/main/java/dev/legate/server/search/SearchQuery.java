@@ -36,7 +36,6 @@ record SearchQuery(List<Condition> conditions, Order order) {
           "closed",
           "comments",
           "created",
-          "draft",
           "in",
           "interactions",
           "involves",
@@ -82,6 +81,8 @@ record SearchQuery(List<Condition> conditions, Order order) {
       SearchField field = SearchField.findByQualifier(qualifier).orElse(SearchField.TEXT);
       if (qualifier.equalsIgnoreCase("sort")) {
         order = parseOrder(value);
+      } else if (qualifier.equalsIgnoreCase("draft") && value.matches("true|false")) {
+        conditions.add(new Condition(SearchField.STATE, "draft", negated == value.equals("true")));
       } else if (UNSUPPORTED_QUALIFIERS.contains(normalize(qualifier))) {
         throw new RefusedException(
             Code.INVALID,

@@ -71,7 +71,7 @@ class SearchQueryTest {
             ReviewDocuments.createQuery(
                     SearchQuery.parse(text, "asha"), ReviewDocuments.createProjectTerm(1, 7))
                 .toString())
-        .startsWith("#projectId:7");
+        .startsWith("#projectId:1/7");
   }
 
   @Provide

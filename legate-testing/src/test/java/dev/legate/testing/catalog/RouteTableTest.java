@@ -71,7 +71,7 @@ class RouteTableTest {
       Pattern.compile(
           """
           /api/v3/(user|authorizations)(/.*)? | /api/legate/v1/(user/.*|repos|rescue-notices)
-          | /settings/.* | /-/rescue-notices/dismiss | /new | /logout | /login.*
+          | /settings/.* | /-/rescue-notices/dismiss | /new | /logout | /login.* | /api/graphql
           """,
           Pattern.COMMENTS);
 
@@ -302,6 +302,43 @@ class RouteTableTest {
           200);
     }
     assertSshRefused(fixture, registerKey(fixture, reader), SSH_WRITES, "needs write permission");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void appliesProjectPermissionsToGraphQl(PrivateProjectFixture fixture) {
+    TestUser outsider = fixture.cluster.createUser("outsider");
+    TestUser reader = fixture.createMember("read");
+    TestUser readOnly = fixture.createToken(fixture.owner, TOKEN_LIFETIME, "read:repo");
+    String id = fixture.admin.get(fixture.project.apiPath("/pulls")).at("/0/node_id").toString();
+    String byName =
+        "{repository(owner: \"%s\", name: \"%s\") {pullRequests {nodes {title}}}}"
+            .formatted(fixture.project.owner(), fixture.project.name());
+    String byId = "{node(id: %s) {... on PullRequest {title}}}".formatted(id);
+    String comment =
+        "mutation {addComment(input: {subjectId: %s, body: \"a\"}) {__typename}}".formatted(id);
+    String close =
+        "mutation {closePullRequest(input: {pullRequestId: %s}) {__typename}}".formatted(id);
+
+    for (TestNode node : fixture.nodes) {
+      for (String query : List.of(byName, byId, comment)) {
+        assertThat(listErrorTypes(node, reader, query)).isEmpty();
+        assertThat(listErrorTypes(node, outsider, query)).containsExactly("NOT_FOUND");
+      }
+      assertThat(listErrorTypes(node, readOnly, comment)).containsExactly("FORBIDDEN");
+      assertThat(listErrorTypes(node, reader, close)).containsExactly("FORBIDDEN");
+      assertThat(listErrorTypes(node, reader, close.replace("close", "merge")))
+          .containsExactly("FORBIDDEN");
+    }
+  }
+
+  private static List<String> listErrorTypes(TestNode node, TestUser user, String query) {
+    return node.api(user)
+        .post("/api/graphql", Map.of("query", query))
+        .path("errors")
+        .valueStream()
+        .map(error -> error.path("type").asText())
+        .toList();
   }
 
   private static List<Integer> countSearchMatches(

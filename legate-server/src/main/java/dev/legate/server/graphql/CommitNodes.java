@@ -1,0 +1,93 @@
+package dev.legate.server.graphql;
+
+import static com.google.common.base.Strings.emptyToNull;
+
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.StatusService;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** A project's commits and their statuses. */
+record CommitNodes(QueryContext context, ProjectAccess access) {
+  GraphObject renderCommit(String id) {
+    return new GraphObject()
+        .put("oid", id)
+        .compute("statusCheckRollup", _ -> findRollup(id))
+        .computeTogether(
+            () -> context.readProject(access, snapshot -> readContent(snapshot, id)),
+            "messageHeadline",
+            "messageBody",
+            "authoredDate",
+            "committedDate",
+            "authors");
+  }
+
+  private static GraphObject readContent(ReviewSnapshot snapshot, String id) throws IOException {
+    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+      CommitInfo commit = CommitInfo.from(walk.parseCommit(ObjectId.fromString(id)));
+      return new GraphObject()
+          .put("messageHeadline", commit.subject())
+          .put("messageBody", commit.body())
+          .put("authoredDate", commit.author().time())
+          .put("committedDate", commit.committer().time())
+          .compute(
+              "authors",
+              arguments ->
+                  Connections.pageList(
+                      arguments,
+                      List.of(commit.author()),
+                      author ->
+                          new GraphObject()
+                              .put("name", author.name())
+                              .put("email", author.email())));
+    }
+  }
+
+  private Optional<GraphObject> findRollup(String commitId) {
+    return Optional.of(
+            context.readProject(
+                access, snapshot -> snapshot.reviews().listLatestStatuses(commitId)))
+        .filter(statuses -> !statuses.isEmpty())
+        .map(statuses ->
+            new GraphObject()
+                .put("state", StatusService.combineStates(statuses))
+                .compute(
+                    "contexts",
+                    arguments -> Connections.pageList(arguments, statuses, this::renderStatus)));
+  }
+
+  private GraphObject renderStatus(CommitStatus status) {
+    return new GraphObject("StatusContext")
+        .put("context", status.getContext())
+        .put("state", status.getState())
+        .put("description", emptyToNull(status.getDescription()))
+        .put("targetUrl", emptyToNull(status.getTargetUrl()))
+        .put("createdAt", GitHubJson.formatTime(status.getCreated().getTimeMillis()))
+        .compute(
+            "isRequired",
+            arguments ->
+                isRequired(status, context.resolveReview(arguments.getString("pullRequestId"))));
+  }
+
+  private boolean isRequired(CommitStatus status, QueryContext.ReviewKey key) {
+    return context
+        .readProject(
+            key.access(),
+            snapshot ->
+                snapshot
+                    .project()
+                    .listProtectionRules(
+                        Reviews.getTargetRef(snapshot.reviews().getReview(key.number()))))
+        .stream()
+        .flatMap(rule -> rule.getRequiredStatusesList().stream())
+        .anyMatch(status.getContext()::equalsIgnoreCase);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.legate.server.graphql;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.catalog.OrganizationService;
+import dev.legate.server.merge.MergeChecker;
+import dev.legate.server.merge.MergeService;
+import dev.legate.server.review.ReviewServices;
+import dev.legate.server.search.ReviewSearch;
+
+/** The services on which queries and mutations run. */
+public record GraphServices(
+    SiteCluster cluster,
+    Catalog catalog,
+    Authorizer authorizer,
+    OrganizationService organizations,
+    ReviewServices reviews,
+    MergeChecker mergeChecker,
+    MergeService merges,
+    ReviewSearch search) {}

@@ -1,0 +1,137 @@
+package dev.legate.server.graphql;
+
+import com.google.common.primitives.Ints;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.storage.admission.Reservation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one request: its snapshots, its size so far, and the node that must serve it. */
+final class QueryContext implements AutoCloseable {
+  private static final int MAX_FIELD_COUNT = 200_000;
+  private static final int HEAP_BYTES_PER_FIELD = 500;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final GraphServices services;
+  private final RequestContext request;
+  private final Reservation reservation;
+  private final Deadline deadline = Deadline.after(TIMEOUT);
+  private final Map<Long, ProjectHandle> handles = new HashMap<>();
+  private @Nullable ProjectAccess firstProject;
+  private boolean needsOtherNode;
+  private int fieldCount;
+  private int mutationCount;
+
+  /** A review in a project that the caller can read. */
+  record ReviewKey(ProjectAccess access, int number) {}
+
+  QueryContext(GraphServices services, RequestContext request) {
+    this.services = services;
+    this.request = request;
+    this.reservation = request.task().newReservation();
+  }
+
+  GraphServices services() {
+    return services;
+  }
+
+  Principal principal() {
+    return request.principal();
+  }
+
+  GitHubJson urls() {
+    return GitHubJson.from(request);
+  }
+
+  /** Resolves the ID of a project, or of something in one. */
+  ProjectAccess resolveProject(NodeId id, String expectedType) {
+    long projectId = id.getNumber(expectedType, 0);
+    return services
+        .catalog()
+        .findInSite(_ -> services.authorizer().findAccess(principal(), projectId))
+        .orElseThrow(id::describeAbsence);
+  }
+
+  ReviewKey resolveReview(String encodedId) {
+    NodeId id = NodeId.parse(encodedId);
+    return new ReviewKey(
+        resolveProject(id, "PullRequest"), Ints.saturatedCast(id.getNumber("PullRequest", 1)));
+  }
+
+  /** Runs {@code query} on a snapshot that lasts until the next mutation. */
+  <T> T readProject(ProjectAccess access, ReviewStore.Query<T> query) {
+    requireLocal(access);
+    try (ReviewSnapshot snapshot =
+        new ReviewSnapshot(handles.computeIfAbsent(access.projectId(), services.cluster()::read))) {
+      return query.run(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the request ID for the next mutation. */
+  String beginMutation(ProjectAccess access) {
+    requireLocal(access);
+    close();
+    return request.requestId() + "/" + mutationCount++;
+  }
+
+  boolean hasMutated() {
+    return mutationCount > 0;
+  }
+
+  /** Returns the project whose node must serve the request, which has had no effect here. */
+  Optional<ProjectAccess> findRemoteProject() {
+    return Optional.ofNullable(firstProject).filter(_ -> needsOtherNode);
+  }
+
+  /** Accounts for one field of the response, or refuses. */
+  void admitField() {
+    if (++fieldCount > MAX_FIELD_COUNT || deadline.isExpired()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "a query is limited to %d fields in its result and to %d s"
+              .formatted(MAX_FIELD_COUNT, TIMEOUT.toSeconds()));
+    }
+    request.task().checkpoint();
+    reservation.add(HEAP_BYTES_PER_FIELD);
+  }
+
+  void reserveText(String text) {
+    reservation.add((long) Character.BYTES * text.length());
+  }
+
+  @Override
+  public void close() {
+    handles.values().forEach(ProjectHandle::close);
+    handles.clear();
+  }
+
+  private void requireLocal(ProjectAccess access) {
+    boolean local =
+        handles.containsKey(access.projectId()) || services.cluster().isLocal(access.projectId());
+    if (firstProject == null) {
+      firstProject = access;
+      needsOtherNode = !local;
+    }
+    if (needsOtherNode || !local) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s is on another node; use a separate request for it".formatted(access.fullName()));
+    }
+  }
+}

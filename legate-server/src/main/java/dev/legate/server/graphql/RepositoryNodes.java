@@ -1,0 +1,145 @@
+package dev.legate.server.graphql;
+
+import static com.google.common.base.Strings.emptyToNull;
+
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.StateFilter;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.ProjectPermissions;
+import dev.legate.server.catalog.GitHubJson;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A project, with its branches and labels. */
+record RepositoryNodes(QueryContext context, ProjectAccess access) {
+  /** Any name is a label. */
+  static GraphObject renderLabel(String name) {
+    return new GraphObject()
+        .put("id", GitHubJson.formatNodeId("Label", name))
+        .put("name", name)
+        .put("color", GitHubJson.LABEL_COLOR);
+  }
+
+  GraphObject renderRepository() {
+    Project project = access.project();
+    PullRequestNodes reviews = new PullRequestNodes(context, access);
+    return new GraphObject("Repository")
+        .put("id", GitHubJson.formatNodeId("Repository", project.getId()))
+        .put("databaseId", project.getId())
+        .put("name", project.getName())
+        .put("nameWithOwner", access.fullName())
+        .put("description", emptyToNull(project.getDescription()))
+        .put("url", context.urls().getHtmlUrl(project))
+        .put("sshUrl", context.urls().getSshUrl(project))
+        .put("createdAt", GitHubJson.formatTime(project.getCreatedAtMillis()))
+        .put("updatedAt", GitHubJson.formatTime(project.getUpdatedAtMillis()))
+        .put("visibility", project.getVisibility())
+        .put("isPrivate", project.getVisibility() == Project.Visibility.PRIVATE)
+        .put("isArchived", project.getLifecycle() == Project.Lifecycle.ARCHIVED)
+        .put("viewerPermission", access.permission())
+        .put("viewerCanAdminister", access.has(Permission.ADMIN))
+        .put("autoMergeAllowed", true)
+        .put("mergeCommitAllowed", true)
+        .put("rebaseMergeAllowed", true)
+        .put("squashMergeAllowed", true)
+        .compute("owner", _ -> renderOwner())
+        .compute("isInOrganization", _ -> renderOwner().type().equals("Organization"))
+        .compute("isEmpty", _ -> findBranch(project.getDefaultBranch()).isEmpty())
+        .compute("defaultBranchRef", _ -> findBranch(project.getDefaultBranch()))
+        .compute("assignableUsers", this::listCollaborators)
+        .compute("label", arguments -> renderLabel(arguments.getString("name")))
+        .compute(
+            "labels",
+            arguments ->
+                Connections.pageList(
+                    arguments,
+                    context.readProject(access, snapshot -> snapshot.reviews().listLabels()),
+                    RepositoryNodes::renderLabel))
+        .compute(
+            "pullRequest",
+            arguments -> reviews.loadReview(arguments.find("number", Integer.class).orElseThrow()))
+        .compute(
+            "pullRequests",
+            arguments ->
+                Connections.pageList(
+                    arguments,
+                    context.readProject(
+                        access, snapshot -> listNumbers(snapshot.reviews(), arguments)),
+                    reviews::loadReview));
+  }
+
+  GraphObject renderOwner() {
+    return new AccountNodes(context)
+        .renderAccount(
+            context.services().catalog().view().requireAccount(access.project().getOwnerId()));
+  }
+
+  Optional<GraphObject> findBranch(String name) {
+    return context.readProject(
+        access,
+        snapshot ->
+            snapshot
+                .findBranchTip(name)
+                .map(tip ->
+                    new GraphObject()
+                        .put("name", name)
+                        .put("target", new CommitNodes(context, access).renderCommit(tip.name()))
+                        .put(
+                            "branchProtectionRule",
+                            renderProtection(
+                                snapshot
+                                    .project()
+                                    .listProtectionRules(RefNames.BRANCH_PREFIX + name)))));
+  }
+
+  private static Optional<GraphObject> renderProtection(List<ProtectionRule> rules) {
+    return rules.stream()
+        .map(ProtectionRule::getRequiredApprovals)
+        .max(Comparator.naturalOrder())
+        .map(count -> new GraphObject().put("requiredApprovingReviewCount", count));
+  }
+
+  private GraphObject listCollaborators(Arguments arguments) {
+
+    return Connections.pageList(
+        arguments,
+        new ProjectPermissions(context.services().catalog().view())
+            .streamCollaborators(access.project())
+            .toList(),
+        new AccountNodes(context)::renderAccount);
+  }
+
+  private static List<Integer> listNumbers(ReviewView reviews, Arguments arguments) {
+    List<String> states = arguments.listStrings("states");
+    List<Integer> numbers = new ArrayList<>();
+    Predicate<Review> visitor =
+        review -> {
+          if ((states.isEmpty() || states.contains(review.getState().name()))
+              && arguments.findString("baseRefName").stream()
+                  .allMatch(review.getTargetBranch()::equals)
+              && arguments.findString("headRefName").stream()
+                  .allMatch(PullRequestNodes.getHeadName(review)::equals)) {
+            numbers.add(review.getNumber());
+          }
+          return true;
+        };
+    if (arguments.getObject("orderBy").getString("field").equals("UPDATED_AT")) {
+      reviews.scanByUpdateTime(ScanOrder.ASCENDING, visitor);
+    } else {
+      reviews.scanByCreationTime(
+          states.equals(List.of("OPEN")) ? StateFilter.OPEN : StateFilter.ALL,
+          ScanOrder.ASCENDING,
+          visitor);
+    }
+    return numbers;
+  }
+}

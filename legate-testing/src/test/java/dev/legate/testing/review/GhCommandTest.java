@@ -1,0 +1,139 @@
+package dev.legate.testing.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.cluster.HttpsProxy;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the unmodified GitHub CLI against the replica. */
+class GhCommandTest {
+  private ReviewFixture fixture;
+  private HttpsProxy proxy;
+  private Path workingDirectory;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void signInAndClone() throws IOException {
+    fixture = new ReviewFixture(directory.resolve("first"));
+    proxy = new HttpsProxy(fixture.replica, directory);
+    workingDirectory = directory;
+    for (TestUser user : List.of(fixture.asha, fixture.ben)) {
+      Files.createDirectory(directory.resolve(user.login()));
+      runScript(
+          user, "echo %s | gh auth login --hostname $GH_HOST --with-token".formatted(user.token()));
+      runScript(
+          user,
+          "gh auth setup-git; git config --global user.name A; git config --global user.email a@example.com");
+    }
+    runScript(fixture.asha, "gh repo clone %s work".formatted(fixture.project.fullName()));
+    workingDirectory = directory.resolve("work");
+  }
+
+  @AfterEach
+  void stopProxy() throws IOException {
+    proxy.close();
+  }
+
+  @Test
+  void opensAndReviewsDuringCutAndMergesAfterIt() {
+    TestUser asha = fixture.asha;
+    TestUser ben = fixture.ben;
+    fixture.cluster.cutLinkAndAwaitDetection();
+    runScript(
+        asha,
+        """
+        git switch --create bangalore/readme
+        echo Hello > README.md; git add .; git commit --message 'Add a readme'
+        git push --set-upstream origin HEAD
+        """);
+
+    assertThat(runScript(asha, "gh pr create --fill --draft --reviewer " + ben.login()))
+        .contains("/pull/");
+    assertThat(runScript(asha, "gh pr list --draft")).contains("Add a readme");
+    runScript(asha, "gh pr ready");
+    assertThat(runScript(ben, "gh pr list")).contains("Add a readme", "bangalore/readme", "OPEN");
+    assertThat(runScript(ben, "gh pr status"))
+        .containsSubsequence("Requesting a code review", "Add a readme");
+    assertThat(runScript(ben, "gh pr diff")).contains("+Hello");
+    runScript(
+        ben,
+        "gh api repos/{owner}/{repo}/statuses/$(git rev-parse HEAD) -f state=success -f context=ci");
+    assertThat(runScript(ben, "gh pr checks")).contains("ci\tpass");
+    runScript(ben, "gh pr comment --body Thanks; gh pr review --approve");
+    assertThat(runScript(asha, "gh pr view"))
+        .contains(ben.login() + " (Approved)", "additions:\t1");
+    assertThat(runScript(asha, "gh pr view --comments")).contains("Thanks");
+
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    runScript(asha, "gh pr merge --squash --delete-branch");
+
+    assertThat(runScript(asha, "gh pr list --state merged --json mergedBy --jq .[].mergedBy.login"))
+        .contains(asha.login());
+    assertThat(runScript(asha, "gh repo view")).contains(fixture.project.fullName(), "Hello");
+    assertThat(fixture.git.listRemoteRefs("origin"))
+        .doesNotContainKey("refs/heads/bangalore/readme");
+  }
+
+  @Test
+  void checksOutEditsAndAutoMergesReviewWithoutBranch() {
+    String headId = fixture.git.commitFile("a.txt", "a", "Add a");
+    int number = fixture.push(fixture.replica, "HEAD:refs/for/main%label=bug").getFirst();
+
+    assertThat(runScript(fixture.asha, "gh pr checkout %d; git rev-parse HEAD".formatted(number)))
+        .contains(headId);
+    runScript(
+        fixture.asha,
+        "gh pr close %1$d; gh pr reopen %1$d; gh pr edit --title Renamed --remove-label bug"
+            .formatted(number));
+    // Without a value, --json lists all fields.
+    assertThat(
+            runScript(
+                fixture.asha,
+                "gh pr view --json $(gh pr view --json 2>&1 | tail -n +2 | xargs | tr ' ' ,)"))
+        .contains(
+            "\"title\":\"Renamed\"", "\"labels\":[]", "\"reviewDecision\":\"REVIEW_REQUIRED\"");
+    runScript(fixture.asha, "gh pr merge --auto --rebase");
+    runScript(fixture.ben, "gh pr review --approve");
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> runScript(fixture.asha, "gh pr view --json state").contains("MERGED"));
+  }
+
+  @CanIgnoreReturnValue
+  private String runScript(TestUser user, String script) {
+    ProcessBuilder shell =
+        new ProcessBuilder("sh", "-ec", script).directory(workingDirectory.toFile());
+    shell.environment().keySet().retainAll(Set.of("PATH"));
+    shell.environment().putAll(proxy.getEnvironment());
+    shell
+        .environment()
+        .putAll(
+            Map.of(
+                "HOME",
+                directory.resolve(user.login()).toString(),
+                "GH_HOST",
+                proxy.getHost(),
+                "GH_NO_UPDATE_NOTIFIER",
+                "1",
+                "DO_NOT_TRACK",
+                "1"));
+    return ProcessResult.run(shell, TestCluster.TIMEOUT).requireSuccess().stdout();
+  }
+}
