@@ -21,10 +21,6 @@ import java.util.Map;
  * @param acknowledgementInterval how long acknowledgements are collected into one Raft entry
  * @param bulkConnections connections to each peer node for packs and backlog
  * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
- * @param throttleBacklog false drains a backlog without credits, at the expense of live writes; for
- *     comparison only (journal/backlog-drain.md)
- * @param orderPerRef false makes a forward or a merge wait for the whole backlog of its project;
- *     for comparison only (journal/order-per-ref.md)
  * @param fixedNumberBlock a positive value replaces adaptive reservations with blocks of this size;
  *     for comparison only (journal/number-reservations.md)
  */
@@ -37,8 +33,6 @@ public record FederationConfig(
     Duration acknowledgementInterval,
     int bulkConnections,
     long outboxLimitBytes,
-    boolean throttleBacklog,
-    boolean orderPerRef,
     int fixedNumberBlock,
     Leases leases) {
 
@@ -98,8 +92,6 @@ public record FederationConfig(
         Duration.ofMillis(250),
         4,
         100L << 30,
-        true,
-        true,
         0,
         new Leases(
             HandoffPolicy.Mode.ADAPTIVE, Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));

@@ -11,7 +11,6 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
@@ -133,11 +132,9 @@ public final class Leases {
     // A review's number is unique, so only the site that creates or detaches it sets its first row.
     boolean firstRow =
         (row.getClaimed() || Scopes.isReview(row.getScope())) && current.getScope().isEmpty();
-    boolean revoked =
-        origin.equals(primary)
-            && view.findSite(current.getSite()).filter(SiteState::getRetired).isPresent();
+
     checkInvariant(
-        current.getSite().equals(origin) || firstRow || revoked,
+        current.getSite().equals(origin) || firstRow,
         "%s set the lease of %s, which %s owns",
         origin,
         row.getScope(),

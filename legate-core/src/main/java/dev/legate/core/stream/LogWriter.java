@@ -48,7 +48,8 @@ public final class LogWriter {
         payload.getFilesList().stream().mapToLong(StoredFile::getSize).sum()
             + payload.getSerializedSize()
             + encoded.size();
-    LoggedRecord logged = new LoggedRecord(position, record, encoded, transferBytes);
+    LoggedRecord logged =
+        new LoggedRecord(position, record, encoded, transferBytes, payload.getFilesCount() == 0);
     StreamHead head = logged.computeHead();
 
     tables.put(
@@ -57,6 +58,7 @@ public final class LogWriter {
         LogEntry.newBuilder()
             .setPosition(position)
             .setEncodedRecord(encoded)
+            .setWithoutFiles(logged.withoutFiles())
             .setTransferBytes(transferBytes)
             .build());
     tables.put(

@@ -14,16 +14,22 @@ import java.io.UncheckedIOException;
  *
  * @param encoded the bytes that the hash chain covers, which peers must receive unchanged
  * @param transferBytes the size of the record, its payload and the files that the payload names
+ * @param withoutFiles if true, the payload is known to name no file
  */
 public record LoggedRecord(
-    long position, ProjectRecord record, ByteString encoded, long transferBytes) {
+    long position,
+    ProjectRecord record,
+    ByteString encoded,
+    long transferBytes,
+    boolean withoutFiles) {
   static LoggedRecord fromEntry(LogEntry entry) {
     try {
       return new LoggedRecord(
           entry.getPosition(),
           ProjectRecord.parseFrom(entry.getEncodedRecord()),
           entry.getEncodedRecord(),
-          entry.getTransferBytes());
+          entry.getTransferBytes(),
+          entry.getWithoutFiles());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("Corrupt log entry: position=" + entry.getPosition(), e);
     }

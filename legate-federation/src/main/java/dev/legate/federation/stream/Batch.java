@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.policy.BacklogCredit;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
@@ -15,23 +16,16 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param after what the peer has applied before this batch
  */
-record Batch(VersionVector after, List<LoggedRecord> records) {
-  private static final int MAX_RECORD_COUNT = 24;
-  private static final long MAX_BYTES = 256 << 10;
-
-  /** Returns the first records that {@code after} does not cover, if there are any. */
-  static Optional<Batch> readNext(LogView log, VersionVector after) {
+public record Batch(VersionVector after, List<LoggedRecord> records) {
+  /** Returns the first records that {@code after} does not cover, up to {@code maxCostBytes}. */
+  static Optional<Batch> readNext(LogView log, VersionVector after, long maxCostBytes) {
     List<LoggedRecord> records = new ArrayList<>();
-    AtomicLong byteCount = new AtomicLong();
+    AtomicLong costBytes = new AtomicLong();
     log.scanMissing(
         after,
-        logged -> {
-          if (byteCount.addAndGet(logged.transferBytes()) > MAX_BYTES && !records.isEmpty()) {
-            return false;
-          }
-          records.add(logged);
-          return records.size() < MAX_RECORD_COUNT;
-        });
+        logged ->
+            (costBytes.addAndGet(computeCost(logged)) <= maxCostBytes || records.isEmpty())
+                && records.add(logged));
     return records.isEmpty() ? Optional.empty() : Optional.of(new Batch(after, records));
   }
 
@@ -46,11 +40,16 @@ record Batch(VersionVector after, List<LoggedRecord> records) {
     return end;
   }
 
-  boolean isSmall() {
-    return records.size() < MAX_RECORD_COUNT / 2 && countBytes() < MAX_BYTES / 2;
+  long getFirstPosition() {
+    return records.getFirst().position();
   }
 
-  long countBytes() {
-    return records.stream().mapToLong(LoggedRecord::transferBytes).sum();
+  /** Returns the credit that the records and their files use. */
+  long computeCost() {
+    return records.stream().mapToLong(Batch::computeCost).sum();
+  }
+
+  private static long computeCost(LoggedRecord logged) {
+    return logged.transferBytes() + BacklogCredit.RECORD_COST_BYTES;
   }
 }

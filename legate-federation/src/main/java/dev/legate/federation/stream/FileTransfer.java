@@ -95,7 +95,8 @@ public final class FileTransfer {
 
   private void sendChunk(long offset, int length, Permit permit) {
     try (permit) {
-      FileProgress progress = route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(offset, length));
+      FileProgress progress =
+          route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(files, file, offset, length));
       receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
       listener.onStored(file.getSha256(), progress.getReceivedBytes());
       if (progress.getComplete()) {
@@ -108,7 +109,7 @@ public final class FileTransfer {
     }
   }
 
-  private FileChunk readChunk(long offset, int length) {
+  static FileChunk readChunk(FileStore files, StoredFile file, long offset, int length) {
     try (InputStream content = files.open(file, offset)) {
       return FileChunk.newBuilder()
           .setFile(file)

@@ -19,7 +19,9 @@ record IncomingRecord(RecordHeader header, DeliveredRecord delivered) {
     }
     ByteString encoded = delivered.getEncodedRecord();
     ProjectRecord record = Messages.parse(ProjectRecord.parser(), encoded);
-    return new IncomingRecord(new LoggedRecord(0, record, encoded, 0).computeHeader(), delivered);
+    return new IncomingRecord(
+        new LoggedRecord(0, record, encoded, 0, /* withoutFiles= */ false).computeHeader(),
+        delivered);
   }
 
   ObjectPayload objects() {

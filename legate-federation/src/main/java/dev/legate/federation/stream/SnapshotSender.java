@@ -10,6 +10,7 @@ import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Tasks;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,27 +18,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a stream's peer needs a snapshot, and keeps the {@link SnapshotTransfer} and its
- * slot between attempts. Confined to the stream's thread.
+ * slot between attempts. One thread uses it at a time.
  */
 final class SnapshotSender {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotSender.class);
 
-  private final StreamContext context;
+  private final Semaphore slots;
   private final LocalSite site;
   private final StreamKey key;
   private @Nullable SnapshotTransfer snapshot;
 
-  SnapshotSender(StreamContext context, StreamKey key) {
-    this.context = context;
-    this.site = context.site();
+  SnapshotSender(LocalSite site, Semaphore slots, StreamKey key) {
+    this.slots = slots;
+    this.site = site;
     this.key = key;
   }
 
-  boolean hasOpenSnapshot() {
-    return snapshot != null;
-  }
-
-  boolean needsSnapshot(VersionVector peerApplied) {
+  private boolean needsSnapshot(VersionVector peerApplied) {
     return site.readStale(
         key.projectId(),
         view ->
@@ -64,7 +61,7 @@ final class SnapshotSender {
       applied = snapshot.getApplied();
       logger.info("Sent a snapshot of project {} to site {}", key.projectId(), key.peer());
     }
-    context.acknowledgements().add(key, applied);
+
     return applied;
   }
 
@@ -72,16 +69,16 @@ final class SnapshotSender {
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
-      context.snapshotSlots().release();
+      slots.release();
     }
   }
 
   private SnapshotTransfer openSnapshot() {
-    Tasks.acquirePermit(context.snapshotSlots());
+    Tasks.acquirePermit(slots);
     try {
       return new SnapshotTransfer(site, key.projectId());
     } catch (RuntimeException e) {
-      context.snapshotSlots().release();
+      slots.release();
       throw e;
     }
   }

@@ -1,20 +1,91 @@
 package dev.legate.federation.stream;
 
-import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.link.SiteTransport;
-import dev.legate.federation.site.LocalSite;
-import java.util.concurrent.Semaphore;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.VersionVectors;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/**
- * What all streams from this node to one peer share.
- *
- * @param snapshotSlots bounds the snapshots whose packs are built and kept at one time
- */
-record StreamContext(
-    LocalSite site,
-    SiteTransport transport,
-    PeerLink link,
-    Acknowledgements acknowledgements,
-    DeliveryMeters meters,
-    StreamProgress progress,
-    Semaphore snapshotSlots) {}
+/** What the streams of one {@link Replicator} share. */
+final class StreamContext {
+  private final Replicator.Settings settings;
+  private final Replicator.Environment environment;
+  private final StreamProgress progress;
+
+  /** Losing these in a crash only causes deliveries that the peer ignores. */
+  private final Map<Long, VersionVector> unstoredAcknowledgements = new TreeMap<>();
+
+  private long nowMillis;
+
+  StreamContext(
+      Replicator.Settings settings, Replicator.Environment environment, StreamProgress progress) {
+    this.settings = settings;
+    this.environment = environment;
+    this.progress = progress;
+  }
+
+  Replicator.Settings settings() {
+    return settings;
+  }
+
+  StreamProgress progress() {
+    return progress;
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  void setTime(long timeMillis) {
+    nowMillis = timeMillis;
+  }
+
+  /** Does nothing if the project is stopped, or is not this node's to send. */
+  void readOutbox(long projectId, Consumer<LogView> reader) {
+    environment.readLog(
+        projectId,
+        log -> {
+          LogState state = log.state();
+          if (state.getStreamFault().isEmpty() && state.containsOutboxes(settings.peer())) {
+            reader.accept(log);
+          }
+        });
+  }
+
+  /** Returns whether the peer sent the record's files here, and so need not get them back. */
+  boolean wasForwardedByPeer(ProjectRecord record) {
+    String writer = record.getWriterSite();
+    return !writer.equals(record.getOrigin()) && environment.isReachedThroughPeer(writer);
+  }
+
+  /** Returns all that the peer has acknowledged, whether or not that is stored yet. */
+  VersionVector getAcknowledged(long projectId, LogView log) {
+    return VersionVectors.merge(
+        log.getOutbox(settings.peer()).getAcknowledged(),
+        unstoredAcknowledgements.getOrDefault(projectId, VersionVector.getDefaultInstance()));
+  }
+
+  void acknowledge(long projectId, VersionVector applied) {
+    unstoredAcknowledgements.merge(projectId, applied, VersionVectors::merge);
+  }
+
+  void discardAcknowledgement(long projectId) {
+    unstoredAcknowledgements.remove(projectId);
+  }
+
+  boolean hasUnstoredAcknowledgements() {
+    return !unstoredAcknowledgements.isEmpty();
+  }
+
+  /** Returns the request that stores them. If it fails, the records are delivered again. */
+  Request storeAcknowledgements() {
+    Map<Long, VersionVector> positions = new TreeMap<>(unstoredAcknowledgements);
+    return new Request(
+        new Effect.StoreAcknowledgements(positions, /* rewind= */ false),
+        /* costBytes= */ 0,
+        _ -> positions.forEach(unstoredAcknowledgements::remove));
+  }
+}

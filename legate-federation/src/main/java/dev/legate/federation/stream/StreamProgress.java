@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the streams to one peer that make no progress although the link is up. It judges by the
  * stored outboxes, so it also finds a stream that hangs or never starts. It reads no clock.
  */
-final class StreamProgress {
+public final class StreamProgress {
   /** The log positions of the oldest record that the peer lacks, and of the newest record. */
   record Outbox(long firstPosition, long lastPosition) {}
 
@@ -43,7 +43,7 @@ final class StreamProgress {
   /** Advances only while the link is up. */
   private long nowMillis;
 
-  StreamProgress(Duration timeout) {
+  public StreamProgress(Duration timeout) {
     this.timeout = timeout;
   }
 

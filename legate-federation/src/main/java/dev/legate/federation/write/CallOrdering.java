@@ -35,7 +35,7 @@ public final class CallOrdering {
   Optional<EarlyDelivery.Result> tryOvertake(
       long projectId, String peer, LogState log, CallRequest request) {
     OutboxState outbox = log.getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
-    if (!site.config().orderPerRef() || !earlyDelivery.hasBacklog(projectId, outbox)) {
+    if (!earlyDelivery.hasBacklog(projectId, outbox)) {
       return Optional.empty();
     }
     return site.read(

@@ -7,15 +7,22 @@ import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
   private static final long WINDOW_BYTES = 100;
 
-  private final SendWindow window = new SendWindow(Long.MAX_VALUE, WINDOW_BYTES);
+  private final SendWindow window = new SendWindow(WINDOW_BYTES);
   private final List<String> admitted = new CopyOnWriteArrayList<>();
   private final Flow large = new Flow();
   private final Permit wholeWindow = window.acquire(large, 10 * WINDOW_BYTES);
+
+  /** Keeps the window at its minimum, so that requests pass one at a time. */
+  @BeforeEach
+  void reportQueueing() {
+    window.setLinkQueueing(true);
+  }
 
   @Test
   void flowThatSentLeastGoesFirst() {
@@ -29,44 +36,10 @@ class SendWindowTest {
 
   @Test
   void smallestRequestGoesFirstAmongNewFlows() {
-    enqueueRequest("large", new Flow());
-    enqueueRequest("small", new Flow(), 1);
+    enqueueRequest("large", new Flow(), 2 * WINDOW_BYTES);
+    enqueueRequest("small", new Flow());
     wholeWindow.close();
     await().untilAsserted(() -> assertThat(admitted).containsExactly("small", "large"));
-  }
-
-  @Test
-  void waitingFlowMovesAheadWhenItBecomesUrgent() {
-    enqueueRequest("small", new Flow());
-    enqueueRequest("large", large);
-
-    window.setUrgent(large, true);
-    wholeWindow.close();
-
-    await().untilAsserted(() -> assertThat(admitted).containsExactly("large", "small"));
-  }
-
-  @Test
-  void urgentFlowYieldsAfterItsHalfOfTheRate() {
-    window.setUrgent(large, true);
-    wholeWindow.close();
-    Permit urgentBytes = window.acquire(large, 20 * WINDOW_BYTES);
-    enqueueRequest("large", large);
-    enqueueRequest("small", new Flow());
-
-    urgentBytes.close();
-
-    await().untilAsserted(() -> assertThat(admitted).containsExactly("small", "large"));
-  }
-
-  @Test
-  void largerCreditAdmitsAWaitingRequest() {
-    enqueueRequest("small", new Flow());
-    assertThat(admitted).isEmpty();
-
-    window.setLimits(Long.MAX_VALUE, 11 * WINDOW_BYTES);
-
-    await().untilAsserted(() -> assertThat(admitted).containsExactly("small"));
   }
 
   private void enqueueRequest(String name, Flow flow) {

@@ -35,7 +35,7 @@ final class Installation {
   private static final int MAX_PLACEMENT_ROUND_COUNT = 12;
 
   // The limits of a shard's log, scaled down so that ordinary records exceed them.
-  private static final int PART_BYTES = 768;
+  static final int PART_BYTES = 768;
   private static final int MAX_DELIVERY_COMMAND_BYTES = 1024;
 
   private final List<SimulatedSite> sites;
@@ -159,6 +159,12 @@ final class Installation {
     for (RecordPart part : RecordParts.split(logged, PART_BYTES)) {
       submitDelivery(receiver, Command.newBuilder().setStoreRecordPart(part));
     }
+    return applyRecord(sender, receiver, logged);
+  }
+
+  /** Like {@link #deliverRecord}, for a record whose parts were sent. */
+  @CanIgnoreReturnValue
+  boolean applyRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
     return submitDelivery(
         receiver,
         Command.newBuilder()
@@ -169,7 +175,7 @@ final class Installation {
   }
 
   @CanIgnoreReturnValue
-  private boolean submitDelivery(SimulatedSite receiver, Command.Builder command) {
+  boolean submitDelivery(SimulatedSite receiver, Command.Builder command) {
     return command.build().getSerializedSize() <= MAX_DELIVERY_COMMAND_BYTES
         && !execute(receiver, command).records().isEmpty();
   }

@@ -5,11 +5,7 @@ import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
-import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RepeatableIds;
-import dev.legate.core.stream.LogView;
-import dev.legate.core.stream.LoggedRecord;
-import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +26,7 @@ public final class Simulation {
   }
 
   private static final int STEP_COUNT = 1000;
+  private static final int MAX_DRAIN_STEP_COUNT = 1000;
   private static final int STEPS_PER_OVERTAKING_CHECK = 50;
 
   /** One step is one millisecond. Requests end long before their IDs are trimmed. */
@@ -49,7 +46,7 @@ public final class Simulation {
 
   // What a site keeps only in memory, and so loses in a crash.
   private final List<SimulatedRequest> requests = new ArrayList<>();
-  private final Map<SimulatedNetwork.Route, VersionVector> sentVectors = new HashMap<>();
+  private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
 
   private long timeMillis;
   private int restoreCount;
@@ -99,6 +96,7 @@ public final class Simulation {
         Promises.checkSafety(installation, Workload.REF_NAMES);
       }
     }
+    drainReplicators();
     installation.runUntilIdle();
     Promises.checkSafety(installation, Workload.REF_NAMES);
     Promises.checkConvergence(installation);
@@ -116,10 +114,10 @@ public final class Simulation {
       if (random.nextDouble() < earlyProbability) {
         sendEarlyRecords(route);
       } else {
-        sendRecords(route);
+        getStream(route).runStep(network, timeMillis);
       }
     } else if (percentile < 65) {
-      sendAcknowledgement(route);
+      getStream(route).runStep(network, timeMillis);
     } else if (percentile < 88) {
       startCommand(site, percentile < 81);
     } else if (percentile < 94) {
@@ -181,35 +179,26 @@ public final class Simulation {
     request.startAttempt();
   }
 
-  private void sendRecords(SimulatedNetwork.Route route) {
-    if (installation.isRetired(route.receiver())) {
-      return;
-    }
-    LogView log = route.sender().view().log();
-    VersionVector acknowledged = log.getOutbox(route.receiver().name()).getAcknowledged();
-    if (log.needsSnapshot(acknowledged)) {
-      installation.deliverNextRecord(route.sender(), route.receiver());
-      return;
-    }
-    // The sender either pipelines ahead of the acknowledgements, or times out and goes back.
-    VersionVector sent =
-        random.nextBoolean()
-            ? acknowledged
-            : VersionVectors.merge(acknowledged, sentVectors.getOrDefault(route, acknowledged));
-    List<LoggedRecord> batch =
-        Installation.listMissingRecords(route.sender(), sent, 1 + random.nextInt(12));
-    for (LoggedRecord logged : batch) {
-      sent = VersionVectors.advance(sent, logged.record().getOrigin(), logged.computeHead());
-    }
-    sentVectors.put(route, sent);
-    if (!batch.isEmpty()) {
-      network.sendDatagram(
-          route,
-          () -> {
-            batch.forEach(
-                logged -> installation.deliverRecord(route.sender(), route.receiver(), logged));
-            sendAcknowledgement(route.reverse());
-          });
+  private SimulatedStream getStream(SimulatedNetwork.Route route) {
+    return streams.computeIfAbsent(route, _ -> new SimulatedStream(installation, route));
+  }
+
+  /** Requires the replicators to finish by themselves, from whatever state the faults left. */
+  private void drainReplicators() {
+    boolean active = true;
+    for (long step = timeMillis; active; step++) {
+      Violation.check(
+          step < timeMillis + MAX_DRAIN_STEP_COUNT, "P1: a stream is stalled on a healthy link");
+      long recordCount = installation.recordCount();
+      active = false;
+      for (SimulatedSite site : installation.sites()) {
+        installation.grantNumbersIfRestored(site);
+        active |= installation.finishRecoveryIfComplete(site);
+        for (SimulatedSite peer : installation.listPeers(site)) {
+          active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
+        }
+      }
+      active |= installation.recordCount() > recordCount;
     }
   }
 
@@ -235,16 +224,9 @@ public final class Simulation {
     }
   }
 
-  private void sendAcknowledgement(SimulatedNetwork.Route route) {
-    SimulatedNetwork.Route recordRoute = route.reverse();
-    VersionVector received = recordRoute.receiver().getReceived();
-    network.sendDatagram(
-        route, () -> installation.acknowledge(route.receiver(), route.sender(), received, false));
-  }
-
   private void crash(SimulatedSite site) {
     requests.removeIf(request -> request.entrySite().equals(site));
-    sentVectors.keySet().removeIf(route -> route.touches(site));
+    streams.keySet().removeIf(route -> route.sender().equals(site));
   }
 
   private void advanceDisaster(SimulatedSite site) {

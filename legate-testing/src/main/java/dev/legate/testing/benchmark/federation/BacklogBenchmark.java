@@ -27,9 +27,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Drains the backlog of a long cut, in both directions, while both sites are at peak load. */
-@Command(
-    name = "backlog",
-    description = "Draining after a cut. Naive: --set federation.throttleBacklog=false")
+@Command(name = "backlog", description = "Draining after a cut.")
 public final class BacklogBenchmark extends FederationBenchmark {
   private static final String STATUS_PATH = "/api/legate/v1/status";
 

@@ -1,0 +1,231 @@
+package dev.legate.federation.stream;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.ApplyRecord;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.RecordPart;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.RecordParts;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Flow;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.DeliveredRecord;
+import dev.legate.federation.proto.Delivery;
+import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.FileChunk;
+import dev.legate.federation.proto.FileProgress;
+import dev.legate.federation.proto.MissingContent;
+import dev.legate.federation.site.LocalSite;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does the I/O that a {@link Replicator} asks for. Its methods block, and run concurrently. */
+final class EffectRunner implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(EffectRunner.class);
+
+  /** Bounds the snapshots whose packs are built and kept at one time. */
+  private static final int MAX_CONCURRENT_SNAPSHOTS = 8;
+
+  private final LocalSite site;
+  private final SiteTransport transport;
+  private final PeerLink link;
+  private final DeliveryMeters meters;
+  private final StreamProgress progress;
+  private final Semaphore snapshotSlots = new Semaphore(MAX_CONCURRENT_SNAPSHOTS, /* fair= */ true);
+
+  /** By project ID. A snapshot outlasts a failure, so that it resumes with the same pack. */
+  private final ConcurrentMap<Long, SnapshotSender> interruptedSnapshots =
+      new ConcurrentHashMap<>();
+
+  private volatile boolean closed;
+
+  EffectRunner(
+      LocalSite site,
+      SiteTransport transport,
+      PeerLink link,
+      DeliveryMeters meters,
+      StreamProgress progress) {
+    this.site = site;
+    this.transport = transport;
+    this.link = link;
+    this.meters = meters;
+    this.progress = progress;
+  }
+
+  Reply run(Effect effect) {
+    try {
+      return switch (effect) {
+        case Effect.Deliver deliver -> new Reply.Delivered(sendDelivery(deliver));
+        case Effect.SendChunk chunk -> new Reply.Stored(sendChunk(chunk));
+        case Effect.SendPart(long projectId, RecordPart part) -> {
+          meters.countBytes(part.getData().size());
+          yield new Reply.Stored(
+              openRoute(projectId).sendBulk(StreamReceiver.STORE_PART, part).getValue());
+        }
+        case Effect.SendSnapshot(long projectId) ->
+            new Reply.Delivered(
+                DeliveryResult.newBuilder().setApplied(sendSnapshot(projectId)).build());
+        case Effect.BuildClosure(long projectId, ObjectPayload payload, MissingContent missing) ->
+            new Reply.Built(Payloads.addClosure(site.getObjects(projectId), payload, missing));
+        case Effect.StoreAcknowledgements store -> storeAcknowledgements(store);
+      };
+    } catch (RuntimeException e) {
+      logger.debug("{} for site {} failed", effect.getClass().getSimpleName(), link.peer(), e);
+      return new Reply.Failed(
+          Objects.requireNonNullElseGet(e.getMessage(), e::toString),
+          /* unreadable= */ e instanceof UncheckedIOException);
+    }
+  }
+
+  /** Discards the interrupted snapshots of the projects that {@code isNeeded} rejects. */
+  void discardSnapshots(LongPredicate isNeeded) {
+    for (long projectId : interruptedSnapshots.keySet()) {
+      if (!isNeeded.test(projectId)) {
+        Optional.ofNullable(interruptedSnapshots.remove(projectId))
+            .ifPresent(SnapshotSender::discardSnapshot);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    discardSnapshots(_ -> false);
+  }
+
+  private DeliveryResult sendDelivery(Effect.Deliver deliver) {
+    Route route = openRoute(deliver.projectId());
+    Delivery delivery =
+        site.readStale(deliver.projectId(), view -> readDelivery(view.log(), deliver));
+    meters.countBytes(delivery.getSerializedSize());
+    DeliveryResult result =
+        deliver.backlog()
+            ? route.sendBulk(StreamReceiver.DELIVER, delivery)
+            : route.send(StreamReceiver.DELIVER, delivery);
+    for (LoggedRecord logged : deliver.batch().records()) {
+      if (VersionVectors.covers(result.getApplied(), logged.record())) {
+        meters.countRecord(site.clock().millis() - logged.record().getTimeMillis());
+      }
+    }
+    return result;
+  }
+
+  private static Delivery readDelivery(LogView log, Effect.Deliver deliver) {
+    LogState state = log.state();
+    if (deliver.batch().getFirstPosition() <= state.getPayloadTrimmedPosition()) {
+      // A trimmed payload reads as empty, and its record would arrive without its objects.
+      throw new RefusedException(Code.STREAM_GAP, "the log was trimmed during a delivery");
+    }
+    Delivery.Builder delivery =
+        Delivery.newBuilder()
+            .setAfter(deliver.batch().after())
+            .setSenderApplied(state.getApplied())
+            .setBacklog(deliver.backlog())
+            .addAllFilesInFlight(deliver.filesInFlight());
+    for (LoggedRecord logged : deliver.batch().records()) {
+      DeliveredRecord.Builder delivered =
+          delivery
+              .addRecordsBuilder()
+              .setObjects(
+                  Objects.requireNonNullElseGet(
+                      deliver.repairs().get(logged.position()),
+                      () -> log.getPayload(logged.position())));
+      ApplyRecord.Builder content = RecordParts.describeDelivery(logged, RecordParts.PART_BYTES);
+      if (content.hasStoredRecord()) {
+        delivered.setStoredRecord(content.getStoredRecord());
+      } else {
+        delivered.setEncodedRecord(content.getEncodedRecord());
+      }
+    }
+    return delivery.build();
+  }
+
+  private long sendChunk(Effect.SendChunk send) {
+    Route route = openRoute(send.projectId());
+    FileChunk chunk =
+        FileTransfer.readChunk(
+            site.getObjects(send.projectId()).files(), send.file(), send.offset(), send.length());
+    meters.countBytes(send.length());
+    FileProgress stored = route.sendBulk(FileReceiver.SEND_CHUNK, chunk);
+    // A partial file can have every byte without being verified. The last byte then completes it.
+    return stored.getComplete()
+        ? send.file().getSize()
+        : Math.min(stored.getReceivedBytes(), send.file().getSize() - 1);
+  }
+
+  private VersionVector sendSnapshot(long projectId) {
+    SnapshotSender sender =
+        Objects.requireNonNullElseGet(
+            interruptedSnapshots.remove(projectId),
+            () -> new SnapshotSender(site, snapshotSlots, new StreamKey(projectId, link.peer())));
+    Flow flow = new Flow();
+    try {
+      VersionVector applied =
+          sender.sendSnapshot(
+              openRoute(projectId),
+              byteCount -> {
+                meters.countBytes(byteCount);
+                return link.flowControl().acquireLive(flow, byteCount);
+              },
+              (contentId, offset) ->
+                  progress.recordStored(projectId, /* position= */ 0, contentId, offset));
+      sender.discardSnapshot();
+      return applied;
+    } catch (UncheckedIOException e) {
+      // The pack is deleted as an orphan during a long cut.
+      sender.discardSnapshot();
+      throw e;
+    } catch (RuntimeException e) {
+      interruptedSnapshots.put(projectId, sender);
+      discardSnapshots(_ -> !closed);
+      throw e;
+    }
+  }
+
+  private Reply storeAcknowledgements(Effect.StoreAcknowledgements store) {
+    if (store.rewind()) {
+      logger.warn(
+          "Site {} lost acknowledged records of projects {}; sending them again",
+          link.peer(),
+          store.positions().keySet());
+      meters.countRewind();
+    }
+    Acknowledge.Builder acknowledge =
+        Acknowledge.newBuilder()
+            .setPeer(link.peer())
+            .setRewind(store.rewind())
+            .setRecovering(site.isRecovering());
+    List<Command> commands = new ArrayList<>();
+    store
+        .positions()
+        .forEach((projectId, applied) ->
+            commands.add(
+                Command.newBuilder()
+                    .setProjectId(projectId)
+                    .setAcknowledge(acknowledge.setApplied(applied))
+                    .build()));
+    site.cluster().submitAll(commands);
+    return new Reply.Done();
+  }
+
+  private Route openRoute(long projectId) {
+    return transport.openRoute(link.peer(), projectId);
+  }
+}

@@ -1,0 +1,267 @@
+package dev.legate.federation.stream;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import dev.legate.core.policy.BacklogCredit;
+import dev.legate.core.stream.LogView;
+import dev.legate.federation.link.AdaptiveWindow;
+import dev.legate.federation.stream.ProjectStream.Demand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * Decides what one node sends to one peer, and when. Events go in and {@link Request}s come out. It
+ * has no thread or clock and does no I/O itself, so the simulator runs it unchanged. Not
+ * thread-safe.
+ *
+ * <p>Live deliveries leave at once. The files of live records come next, within the window. Backlog
+ * also needs credit: streams that a user waits for share half of it, and otherwise the stream that
+ * has sent the least goes first, so a large project cannot delay small ones.
+ */
+public final class Replicator {
+  /** Up to this much unused credit carries over, since timers fire late. */
+  private static final long MAX_BURST_MILLIS = 20;
+
+  /** Bounds what one half of the backlog can catch up after the other had the credit to itself. */
+  private static final long MAX_LEAD_BYTES = 2 << 20;
+
+  /** A larger window uses larger requests, of up to this many times the size of a part. */
+  private static final int MAX_PARTS_PER_REQUEST = 1;
+
+  private static final int MIN_REQUESTS_PER_WINDOW = 8;
+
+  /** {@code partBytes} is the size of a record's parts, and the least limit of other requests. */
+  public record Settings(
+      String peer, int partBytes, long minWindowBytes, Duration acknowledgementInterval) {}
+
+  /** The replicator's view of its site. */
+  public interface Environment {
+    /** Passes the project's log to {@code reader}, unless this node does not lead the project. */
+    void readLog(long projectId, Consumer<LogView> reader);
+
+    /** Returns whether {@code site} is the peer, or lies behind it. */
+    boolean isReachedThroughPeer(String site);
+
+    /** Reports the end of a request that used the window. */
+    void countBytes(long costBytes, boolean backlog);
+  }
+
+  /** A stream, with its keys in the queues. These change only while it is in none of them. */
+  private static final class Entry {
+    final long projectId;
+    final ProjectStream stream;
+    long sentBytes;
+    long resumeMillis;
+
+    Entry(long projectId, ProjectStream stream) {
+      this.projectId = projectId;
+      this.stream = stream;
+    }
+  }
+
+  private final Environment environment;
+  private final StreamContext context;
+  private final AdaptiveWindow window;
+  private final Map<Long, Entry> entries = new HashMap<>();
+  private final SequencedSet<Entry> changed = new LinkedHashSet<>();
+  private final NavigableSet<Entry> paused = createQueue(entry -> entry.resumeMillis);
+  private final NavigableSet<Entry> live = createQueue(entry -> entry.sentBytes);
+  private final NavigableSet<Entry> urgent = createQueue(entry -> entry.sentBytes);
+  private final NavigableSet<Entry> backlog = createQueue(entry -> entry.sentBytes);
+  private long creditBytesPerSecond = BacklogCredit.INITIAL.bytesPerSecond();
+  private double nextCreditMillis;
+  private long urgentLeadBytes;
+  private long nextStoreMillis;
+
+  public Replicator(Settings settings, Environment environment, StreamProgress progress) {
+    this.environment = environment;
+    this.context = new StreamContext(settings, environment, progress);
+    this.window = new AdaptiveWindow(settings.minWindowBytes());
+  }
+
+  /** Sets the monotonic time of the events and polls that follow. */
+  public void setTime(long nowMillis) {
+    context.setTime(nowMillis);
+  }
+
+  /** Takes the peer's credit, and whether heartbeats show a queue in the link. */
+  public void updateLink(long bytesPerSecond, boolean queueing) {
+    creditBytesPerSecond = bytesPerSecond;
+    window.setLinkQueueing(queueing);
+  }
+
+  /** Reports that a commit has just appended records from {@code position} on. */
+  public void recordAppend(long projectId, long position) {
+    markChanged(projectId).recordAppend(position);
+  }
+
+  /** Reports that a user waits for the records up to {@code position}. */
+  public void expedite(long projectId, long position) {
+    markChanged(projectId).expedite(position);
+  }
+
+  /** Reports an outbox that no commit announced: after a cut, an election or a rewind. */
+  public void addOutbox(long projectId) {
+    // Its log is read only when it has credit, which paces the start after a cut.
+    if (!entries.containsKey(projectId)) {
+      backlog.add(getEntry(projectId));
+    }
+  }
+
+  public boolean hasStream(long projectId) {
+    return entries.containsKey(projectId);
+  }
+
+  /** Returns, by project ID, the faults with which the peer refuses deliveries. */
+  public Map<Long, String> listPeerFaults() {
+    return Map.copyOf(
+        Maps.filterValues(
+            Maps.transformValues(entries, entry -> entry.stream.peerFault()),
+            fault -> !fault.isEmpty()));
+  }
+
+  /** Returns the requests that may start now. The driver does not poll while the link is down. */
+  public List<Request> poll() {
+    List<Request> requests = new ArrayList<>();
+    while (!paused.isEmpty() && paused.first().resumeMillis <= context.nowMillis()) {
+      changed.add(paused.removeFirst());
+    }
+    while (true) {
+      if (!changed.isEmpty()) {
+        advanceStream(changed.removeFirst(), Demand.IMMEDIATE).ifPresent(requests::add);
+      } else if (!window.hasRoom(context.nowMillis())) {
+        break;
+      } else if (!live.isEmpty()) {
+        advanceStream(live.first(), Demand.WINDOW).ifPresent(requests::add);
+      } else if (hasBacklog() && nextCreditMillis <= context.nowMillis()) {
+        boolean urgentTurn = backlog.isEmpty() || (!urgent.isEmpty() && urgentLeadBytes <= 0);
+        advanceStream((urgentTurn ? urgent : backlog).first(), Demand.WINDOW_AND_CREDIT)
+            .ifPresent(requests::add);
+      } else {
+        break;
+      }
+    }
+    if (context.hasUnstoredAcknowledgements() && nextStoreMillis <= context.nowMillis()) {
+      long dueMillis =
+          context.nowMillis() + context.settings().acknowledgementInterval().toMillis();
+      nextStoreMillis = Long.MAX_VALUE;
+      requests.add(
+          afterCompletion(context.storeAcknowledgements(), () -> nextStoreMillis = dueMillis));
+    }
+    return requests;
+  }
+
+  /** Returns when to poll again if no event comes first. */
+  public long getNextPollMillis() {
+    return Longs.min(
+        paused.isEmpty() ? Long.MAX_VALUE : paused.first().resumeMillis,
+        hasBacklog() && window.hasRoom(context.nowMillis())
+            ? (long) Math.ceil(nextCreditMillis)
+            : Long.MAX_VALUE,
+        context.hasUnstoredAcknowledgements() ? nextStoreMillis : Long.MAX_VALUE);
+  }
+
+  /** Takes the stream's next request if {@code available} suffices, and otherwise queues it. */
+  private Optional<Request> advanceStream(Entry entry, Demand available) {
+    List.of(paused, live, urgent, backlog).forEach(queue -> queue.remove(entry));
+    int partBytes = context.settings().partBytes();
+    int requestBytes =
+        Math.clamp(
+            window.sizeBytes() / MIN_REQUESTS_PER_WINDOW,
+            partBytes,
+            MAX_PARTS_PER_REQUEST * partBytes);
+    Demand demand = entry.stream.planRequest(requestBytes);
+    if (demand == Demand.NONE || demand.compareTo(available) > 0) {
+      enqueueStream(entry, demand);
+      return Optional.empty();
+    }
+    boolean wasUrgent = entry.stream.isUrgent();
+    Request request =
+        afterCompletion(
+            entry.stream.takeRequest(requestBytes),
+            () -> {
+              if (entry.equals(entries.get(entry.projectId))) {
+                changed.add(entry);
+              }
+            });
+    changed.add(entry);
+    if (demand == Demand.IMMEDIATE) {
+      return Optional.of(request);
+    }
+    entry.sentBytes += request.costBytes();
+    if (demand == Demand.WINDOW_AND_CREDIT) {
+      chargeCredit(request.costBytes(), wasUrgent);
+    }
+    return Optional.of(chargeWindow(request, demand == Demand.WINDOW_AND_CREDIT));
+  }
+
+  private void enqueueStream(Entry entry, Demand demand) {
+    entry.resumeMillis = entry.stream.getResumeMillis();
+    if (demand == Demand.WINDOW) {
+      live.add(entry);
+    } else if (demand == Demand.WINDOW_AND_CREDIT) {
+      (entry.stream.isUrgent() ? urgent : backlog).add(entry);
+    } else if (entry.stream.isFinished()) {
+      entries.remove(entry.projectId);
+    } else if (entry.resumeMillis > context.nowMillis()) {
+      paused.add(entry);
+    }
+  }
+
+  private void chargeCredit(long costBytes, boolean wasUrgent) {
+    nextCreditMillis =
+        Math.max(nextCreditMillis, (double) (context.nowMillis() - MAX_BURST_MILLIS))
+            + costBytes * 1e3 / creditBytesPerSecond;
+    urgentLeadBytes =
+        Math.clamp(
+            urgentLeadBytes + (wasUrgent ? costBytes : -costBytes),
+            -MAX_LEAD_BYTES,
+            MAX_LEAD_BYTES);
+  }
+
+  private Request chargeWindow(Request request, boolean isBacklog) {
+    long startMillis = context.nowMillis();
+    window.recordRequest(request.costBytes());
+    return afterCompletion(
+        request,
+        () -> {
+          window.recordReply(request.costBytes(), context.nowMillis() - startMillis);
+          environment.countBytes(request.costBytes(), isBacklog);
+        });
+  }
+
+  private boolean hasBacklog() {
+    return !urgent.isEmpty() || !backlog.isEmpty();
+  }
+
+  private ProjectStream markChanged(long projectId) {
+    Entry entry = getEntry(projectId);
+    changed.add(entry);
+    return entry.stream;
+  }
+
+  private Entry getEntry(long projectId) {
+    return entries.computeIfAbsent(
+        projectId, _ -> new Entry(projectId, new ProjectStream(context, projectId)));
+  }
+
+  private static Request afterCompletion(Request request, Runnable action) {
+    return new Request(
+        request.effect(), request.costBytes(), request.completion().andThen(_ -> action.run()));
+  }
+
+  private static NavigableSet<Entry> createQueue(ToLongFunction<Entry> key) {
+    return new TreeSet<>(Comparator.comparingLong(key).thenComparingLong(entry -> entry.projectId));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.legate.federation.stream;
+
+import com.google.common.base.Stopwatch;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.RefusedException;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.RecordParts;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link Replicator} of one link on one thread, and each of its effects on another. */
+final class ReplicatorDriver implements Replicator.Environment {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicatorDriver.class);
+
+  /** The link reports no events, so its state and its credit are read at least this often. */
+  private static final long MAX_WAIT_MILLIS = 100;
+
+  private final LocalSite site;
+  private final PeerLink link;
+  private final EffectRunner effects;
+  private final Replicator replicator;
+  private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  private final Stopwatch uptime = Stopwatch.createStarted();
+  private volatile Map<Long, String> peerFaults = Map.of();
+
+  ReplicatorDriver(
+      LocalSite site,
+      SiteTransport transport,
+      PeerLink link,
+      DeliveryMeters meters,
+      StreamProgress progress) {
+    this.site = site;
+    this.link = link;
+    this.effects = new EffectRunner(site, transport, link, meters, progress);
+    this.replicator =
+        new Replicator(
+            new Replicator.Settings(
+                link.peer(),
+                RecordParts.PART_BYTES,
+                link.flowControl().minWindowBytes(),
+                site.config().acknowledgementInterval()),
+            this,
+            progress);
+  }
+
+  /** Runs {@code event} later, on the replicator's thread. */
+  void post(Consumer<Replicator> event) {
+    events.add(() -> event.accept(replicator));
+  }
+
+  /** Takes the projects with a non-empty outbox in the shards that this node leads. */
+  void postScan(List<Long> projectIds) {
+    events.add(() -> {
+      projectIds.forEach(replicator::addOutbox);
+      effects.discardSnapshots(projectId -> replicator.hasStream(projectId) && isLeader(projectId));
+      peerFaults = link.isConnected() ? replicator.listPeerFaults() : Map.of();
+    });
+  }
+
+  Map<Long, String> peerFaults() {
+    return peerFaults;
+  }
+
+  /** Returns when {@code active} is false. Nothing is sent unless {@code sending} is true. */
+  void run(BooleanSupplier active, BooleanSupplier sending) {
+    try (effects) {
+      while (active.getAsBoolean()) {
+        long waitMillis = MAX_WAIT_MILLIS;
+        if (link.isConnected() && sending.getAsBoolean()) {
+          replicator.updateLink(
+              link.flowControl().getCreditBytesPerSecond(), link.flowControl().isLinkQueueing());
+          replicator.poll().forEach(this::startRequest);
+          waitMillis =
+              Math.min(waitMillis, replicator.getNextPollMillis() - uptime.elapsed().toMillis());
+        }
+        runEvents(waitMillis);
+      }
+    } catch (InterruptedException e) {
+      throw Tasks.propagateInterrupt(e);
+    }
+  }
+
+  @Override
+  public void readLog(long projectId, Consumer<LogView> reader) {
+    try {
+      if (isLeader(projectId)) {
+        try (ProjectHandle project = site.cluster().readStale(projectId)) {
+          reader.accept(project.view().log());
+        }
+      }
+    } catch (RefusedException | UncheckedIOException e) {
+      // The stream ends, and the next scan starts it again.
+      logger.debug("The outbox of project {} is unreadable", projectId, e);
+    }
+  }
+
+  @Override
+  public boolean isReachedThroughPeer(String otherSite) {
+    return !otherSite.equals(site.name())
+        && site.topology().getNextHop(otherSite).equals(link.peer());
+  }
+
+  @Override
+  public void countBytes(long costBytes, boolean backlog) {
+    link.flowControl().countStreamBytes(costBytes, backlog);
+  }
+
+  private void runEvents(long waitMillis) throws InterruptedException {
+    List<Runnable> batch = new ArrayList<>();
+    Optional.ofNullable(events.poll(waitMillis, TimeUnit.MILLISECONDS)).ifPresent(batch::add);
+    events.drainTo(batch);
+    replicator.setTime(uptime.elapsed().toMillis());
+    batch.forEach(Runnable::run);
+  }
+
+  private void startRequest(Request request) {
+    site.tasks()
+        .start(
+            "replicate to " + link.peer(),
+            () -> {
+              Reply reply = effects.run(request.effect());
+              events.add(() -> request.completion().accept(reply));
+            });
+  }
+
+  private boolean isLeader(long projectId) {
+    return site.cluster().isLeader(site.cluster().locate(projectId).shardId());
+  }
+}

@@ -1,0 +1,264 @@
+package dev.legate.federation.stream;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.FormatVersion;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.proto.DeliveryResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ReplicatorTest {
+  private static final String PEER = "bangalore";
+  private static final int CHUNK_BYTES = 100_000;
+
+  @Property(tries = 200)
+  void deliversEveryRecordAfterItsFilesDespiteLossAndReordering(@ForAll long seed) {
+    Random random = new Random(seed);
+    Link link = new Link();
+    for (int step = 0; step < 300; step++) {
+      if (random.nextInt(10) == 0) {
+        link.addFile(
+            1 + random.nextInt(3),
+            random.nextInt(4) * random.nextLong(900_000),
+            random.nextBoolean());
+      }
+      link.poll(random.nextInt(200));
+      Collections.shuffle(link.inFlight, random);
+      for (int count = random.nextInt(4); count > 0 && !link.inFlight.isEmpty(); count--) {
+        Request request = link.inFlight.removeLast();
+        Reply reply = link.answer(request.effect());
+        request
+            .completion()
+            .accept(random.nextInt(8) == 0 ? new Reply.Failed("timed out", false) : reply);
+      }
+    }
+
+    link.runRoundTrips(2000, _ -> true);
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(link.replicator.getNextPollMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Example
+  void backlogFollowsCreditAndLiveRecordsDoNot() {
+    Link link = new Link();
+    link.replicator.updateLink(1_000_000, /* queueing= */ false);
+    link.addFile(1, 50_000_000, /* live= */ false);
+    link.runRoundTrips(50, _ -> true);
+    assertThat(link.receivedBytes).isBetween(4_900_000L, 10_200_000L);
+
+    link.addFile(2, 20_000_000, /* live= */ true);
+    link.addFile(3, 200_000, /* live= */ false);
+    link.runRoundTrips(20, _ -> true);
+
+    assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
+  void failingProjectDelaysNoOther() {
+    Link link = new Link();
+    link.addFile(1, 5_000_000, /* live= */ false);
+    link.addFile(2, 1_000_000, /* live= */ false);
+
+    link.runRoundTrips(
+        40, effect -> !(effect instanceof Effect.SendChunk chunk && chunk.projectId() == 1));
+
+    assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
+  void fileResumesAtOffsetThatPeerReports() {
+    Link link = new Link();
+    link.storedBytes.put(link.addFile(1, 10_000_000, /* live= */ true), 9_000_000L);
+
+    link.runRoundTrips(20, _ -> true);
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(link.receivedBytes).isLessThan(2_000_000);
+  }
+
+  @Example
+  void projectThatUserWaitsForGetsHalfOfCredit() {
+    Link link = new Link();
+    for (int projectId = 1; projectId <= 10; projectId++) {
+      link.addFile(projectId, 2_000_000, /* live= */ false);
+    }
+    link.replicator.expedite(10, Long.MAX_VALUE);
+
+    link.runRoundTrips(60, _ -> true);
+
+    assertThat(link.listPendingProjects()).hasSize(9).doesNotContain(10L);
+  }
+
+  /** A primary's state machine and replicator, and a peer that keeps only positions and sizes. */
+  private static final class Link implements Replicator.Environment {
+    final MemoryStore store = new MemoryStore();
+    final Replicator replicator =
+        new Replicator(
+            new Replicator.Settings(PEER, CHUNK_BYTES, 4L * CHUNK_BYTES, Duration.ofMillis(250)),
+            this,
+            new StreamProgress(Duration.ofMinutes(1)));
+    final List<Request> inFlight = new ArrayList<>();
+    final Map<StoredFile, Long> storedBytes = new HashMap<>();
+    final Map<Long, VersionVector> positions = new HashMap<>();
+    long nowMillis;
+    long receivedBytes;
+    int fileCount;
+
+    @CanIgnoreReturnValue
+    StoredFile addFile(long projectId, long size, boolean live) {
+      long position = readLog(projectId).state().getPosition() + 1;
+      StoredFile file =
+          StoredFile.newBuilder()
+              .setKind(StoredFile.Kind.LFS)
+              .setSha256("file" + fileCount++)
+              .setSize(size)
+              .build();
+      commit(
+          projectId,
+          Command.newBuilder()
+              .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites(PEER)));
+      commit(
+          projectId,
+          Command.newBuilder()
+              .setAddLfsObjects(true)
+              .setObjects(ObjectPayload.newBuilder().addFiles(file)));
+      if (live) {
+        replicator.recordAppend(projectId, position);
+      }
+      return file;
+    }
+
+    void poll(long elapsedMillis) {
+      nowMillis += elapsedMillis;
+      replicator.setTime(nowMillis);
+      listPendingProjects().forEach(replicator::addOutbox);
+      inFlight.addAll(replicator.poll());
+    }
+
+    void runRoundTrips(int count, Predicate<Effect> succeeds) {
+      for (int index = 0; index < count; index++) {
+        poll(200);
+        inFlight.forEach(request ->
+            request
+                .completion()
+                .accept(
+                    succeeds.test(request.effect())
+                        ? answer(request.effect())
+                        : new Reply.Failed("disk full", false)));
+        inFlight.clear();
+      }
+    }
+
+    List<Long> listPendingProjects() {
+      return new ShardView(store).listPendingProjects(PEER);
+    }
+
+    Reply answer(Effect effect) {
+      return switch (effect) {
+        case Effect.SendChunk chunk -> storeChunk(chunk);
+        case Effect.Deliver deliver -> applyDelivery(deliver);
+        case Effect.StoreAcknowledgements acknowledgements -> {
+          assertThat(acknowledgements.rewind()).isFalse();
+          acknowledgements
+              .positions()
+              .forEach((projectId, applied) ->
+                  commit(
+                      projectId,
+                      Command.newBuilder()
+                          .setAcknowledge(
+                              Acknowledge.newBuilder().setPeer(PEER).setApplied(applied))));
+          yield new Reply.Done();
+        }
+        default -> throw new AssertionError("Unexpected effect=" + effect);
+      };
+    }
+
+    @Override
+    public void readLog(long projectId, Consumer<LogView> reader) {
+      reader.accept(readLog(projectId));
+    }
+
+    private LogView readLog(long projectId) {
+      return new ProjectView(store, "frankfurt", projectId).log();
+    }
+
+    @Override
+    public boolean isReachedThroughPeer(String site) {
+      return site.equals(PEER);
+    }
+
+    @Override
+    public void countBytes(long costBytes, boolean backlog) {
+      receivedBytes += costBytes;
+    }
+
+    private Reply storeChunk(Effect.SendChunk chunk) {
+      return chunk.offset() > storedBytes.getOrDefault(chunk.file(), 0L)
+          ? new Reply.Failed("an earlier chunk did not arrive", false)
+          : new Reply.Stored(
+              storedBytes.merge(chunk.file(), chunk.offset() + chunk.length(), Math::max));
+    }
+
+    private Reply applyDelivery(Effect.Deliver deliver) {
+      List<StoredFile> missingFiles =
+          deliver.batch().records().stream()
+              .flatMap(logged ->
+                  readLog(deliver.projectId())
+                      .getPayload(logged.position())
+                      .getFilesList()
+                      .stream())
+              .filter(file -> storedBytes.getOrDefault(file, -1L) < file.getSize())
+              .toList();
+      assertThat(missingFiles).isSubsetOf(deliver.filesInFlight());
+      VersionVector applied =
+          positions.getOrDefault(deliver.projectId(), VersionVector.getDefaultInstance());
+      DeliveryResult.Builder result = DeliveryResult.newBuilder();
+      if (missingFiles.isEmpty() && VersionVectors.covers(applied, deliver.batch().after())) {
+        result.setApplied(
+            positions.merge(
+                deliver.projectId(), deliver.batch().computeEnd(), VersionVectors::merge));
+      } else {
+        result.setApplied(applied).getRefusalBuilder().setCode(Code.STREAM_GAP);
+      }
+      return new Reply.Delivered(result.build());
+    }
+
+    private void commit(long projectId, Command.Builder command) {
+      WriteBuffer buffer = new WriteBuffer(store);
+      requireAccepted(
+          new ShardStateMachine("frankfurt", 1)
+              .apply(
+                  buffer,
+                  command.setProjectId(projectId).setFormatVersion(FormatVersion.CURRENT).build())
+              .result());
+      buffer.writeTo(store);
+    }
+  }
+}
