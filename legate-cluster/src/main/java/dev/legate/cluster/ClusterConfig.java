@@ -16,6 +16,8 @@ import java.time.Duration;
  * @param raftLogRetentionBytes log that each shard keeps for replicas that fall behind
  * @param payloadRetention how long a delivered record keeps its objects pinned and its request ID
  * @param recordRetention how long a delivered record stays in its project's log
+ * @param exclusionDelay silence of a member after which the others can restart without it
+ * @param rebuildDelay silence of a node after which its replicas are rebuilt on spare nodes
  */
 public record ClusterConfig(
     Duration electionTimeout,
@@ -24,7 +26,9 @@ public record ClusterConfig(
     long maxQueuedBytes,
     long raftLogRetentionBytes,
     Duration payloadRetention,
-    Duration recordRetention) {
+    Duration recordRetention,
+ Duration exclusionDelay,
+ Duration rebuildDelay) {
   public ClusterConfig {
     checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
     checkAtLeast("requestTimeout", requestTimeout, electionTimeout.multipliedBy(4));
@@ -33,6 +37,8 @@ public record ClusterConfig(
     checkAtLeast("raftLogRetentionBytes", raftLogRetentionBytes, 64L << 10);
     checkAtLeast("payloadRetention", payloadRetention, Duration.ofSeconds(1));
     checkAtLeast("recordRetention", recordRetention, payloadRetention);
+checkAtLeast("exclusionDelay", exclusionDelay, Duration.ofSeconds(1));
+checkAtLeast("rebuildDelay", rebuildDelay, Duration.ofSeconds(1));
   }
 
   public static ClusterConfig defaults() {
@@ -43,7 +49,7 @@ public record ClusterConfig(
         64L << 20,
         32L << 20,
         Duration.ofDays(7),
-        Duration.ofDays(180));
+        Duration.ofDays(180), Duration.ofSeconds(30), Duration.ofMinutes(10));
   }
 
   private static <T extends Comparable<T>> void checkAtLeast(String name, T value, T minimum) {

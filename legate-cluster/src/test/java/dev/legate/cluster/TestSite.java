@@ -79,6 +79,11 @@ final class TestSite implements AutoCloseable {
 
   static ClusterConfig createConfig(Duration requestTimeout, long raftLogRetentionBytes) {
     ClusterConfig defaults = ClusterConfig.defaults();
+    return createConfig(requestTimeout, raftLogRetentionBytes, defaults.exclusionDelay(), defaults.rebuildDelay());
+  }
+
+  static ClusterConfig createConfig(Duration requestTimeout, long raftLogRetentionBytes, Duration exclusionDelay, Duration rebuildDelay) {
+    ClusterConfig defaults = ClusterConfig.defaults();
     return new ClusterConfig(
         defaults.electionTimeout(),
         requestTimeout,
@@ -86,7 +91,7 @@ final class TestSite implements AutoCloseable {
         defaults.maxQueuedBytes(),
         raftLogRetentionBytes,
         defaults.payloadRetention(),
-        defaults.recordRetention());
+        defaults.recordRetention(), exclusionDelay, rebuildDelay);
   }
 
   static Command createWrite(long projectId, String key, String value) {

@@ -1,5 +1,7 @@
 package dev.legate.cluster.admin;
 
+import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.Exclusion;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
@@ -58,7 +60,9 @@ final class OfflineNode {
   void beginLineage(int shardId, ByteString content) throws IOException {
     ShardApplier applier = createApplier(shardId);
     LogPosition last = applier.getAppliedPosition();
-    applier.apply(new LogPosition(last.term() + TERM_GAP, last.index() + 1), content);
+    // The new members may be too few to decide without one that the old history excluded.
+    ByteString inclusion = CommandBatch.newBuilder().setExclusion(Exclusion.getDefaultInstance()).build().toByteString();
+    applier.apply(new LogPosition(last.term() + TERM_GAP, last.index() + 1), content.concat(inclusion));
     store.openShard(shardId).flush();
   }
 

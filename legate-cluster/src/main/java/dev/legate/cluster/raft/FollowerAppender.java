@@ -56,6 +56,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private final ConsensusNode consensus;
   private final int groupId;
+  private final ExclusionLog exclusionLog;
   private final String followerName;
   private final Duration heartbeatInterval;
   private final Set<FollowerAppender> runningAppenders;
@@ -83,10 +84,12 @@ final class FollowerAppender extends LogAppenderBase {
       FollowerInfo follower,
       ConsensusNode consensus,
       int groupId,
+ExclusionLog exclusionLog,
       Set<FollowerAppender> runningAppenders) {
     super(division, leader, follower);
     this.consensus = consensus;
     this.groupId = groupId;
+this.exclusionLog = exclusionLog;
     this.runningAppenders = runningAppenders;
     followerName = follower.getId().toString();
     heartbeatInterval = consensus.electionTimeout().getHeartbeatInterval();
@@ -210,7 +213,7 @@ final class FollowerAppender extends LogAppenderBase {
     } catch (RaftLogIOException e) {
       getServer().getStateMachine().event().notifyLogFailed(e, null);
       return CompletableFuture.failedFuture(e);
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       // Ratis asserts that the term is unchanged, which a concurrent step-down can falsify.
       return CompletableFuture.failedFuture(e);
     }
@@ -236,7 +239,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous)
-      throws RaftLogIOException {
+      throws IOException {
     List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
@@ -248,6 +251,7 @@ final class FollowerAppender extends LogAppenderBase {
             .setLeaderCommit(commitIndex)
             .clearCommitInfos()
             .build();
+    exclusionLog.requireEntriesPermitted(followerName);
     // The log is truncated only after a step-down, so the entries were read in the request's term.
     // Taking Ratis's monitor instead would deadlock with a step-down, which waits for this thread.
     checkState(isRunning(), "the leader has stepped down");

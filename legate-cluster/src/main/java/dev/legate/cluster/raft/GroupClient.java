@@ -95,15 +95,15 @@ public final class GroupClient {
   }
 
   /**
-   * Returns the leader, or else a recovered member that has applied more than {@code applied}. A
+   * Returns the leader, or else a recovered member that has applied {@code minimumIndex}. A
    * group whose followers all need a snapshot has no leader until one of them has got it, and a
    * node that has yet to copy the topology may not know the addresses of a quorum.
    */
-  public Optional<MemberStatus> findCatchUpSource(LogPosition applied) {
+  public Optional<MemberStatus> findCatchUpSource(long minimumIndex) {
     Predicate<MemberStatus> isAhead =
         status ->
             status.getRecovered()
-                && status.getAppliedIndex() > applied.index()
+                && status.getAppliedIndex() >= minimumIndex
                 && consensus.acceptsLineage(groupId, status.getLineage());
     return pollForLeader()
         .or(() ->

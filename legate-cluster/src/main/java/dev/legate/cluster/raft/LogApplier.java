@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.Exclusion;
 import com.google.protobuf.ByteString;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
@@ -7,6 +8,9 @@ import java.io.IOException;
 /** The state machine of a {@link ConsensusGroup}. */
 public interface LogApplier {
   LogPosition getAppliedPosition();
+
+  /** Returns the last applied exclusion. It changes before {@link #getAppliedPosition} does. */
+  Exclusion getExclusion();
 
   /** Returns whether an earlier release proposed the entry with {@code content}. */
   boolean hasEarlierFormat(ByteString content);

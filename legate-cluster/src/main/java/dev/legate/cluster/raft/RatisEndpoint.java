@@ -47,6 +47,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private final int groupId;
   private final RecoveryGuard guard;
   private final RatisStateMachine stateMachine;
+  private final ExclusionLog exclusionLog;
   private final LeaderContact leaderContact;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Semaphore appendPermit = new Semaphore(1);
@@ -54,11 +55,12 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private volatile boolean snapshotRequired;
 
   RatisEndpoint(
-      ConsensusNode consensus, int groupId, RecoveryGuard guard, RatisStateMachine stateMachine) {
+      ConsensusNode consensus, int groupId, RecoveryGuard guard, RatisStateMachine stateMachine, ExclusionLog exclusionLog) {
     this.consensus = consensus;
     this.groupId = groupId;
     this.guard = guard;
     this.stateMachine = stateMachine;
+    this.exclusionLog = exclusionLog;
     leaderContact = new LeaderContact(consensus, groupId);
   }
 
@@ -148,6 +150,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     requireNotDraining();
     requireVotePermitted(request);
+    exclusionLog.requireVoteRequestPermitted(request.getServerRequest().getReplyId().toStringUtf8());
     return RequestVoteReplyProto.parseFrom(
         callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request.toByteArray()));
   }
@@ -181,7 +184,7 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new FollowerAppender(division, leader, follower, consensus, groupId, appenders);
+    return new FollowerAppender(division, leader, follower, consensus, groupId, exclusionLog, appenders);
   }
 
   @Override

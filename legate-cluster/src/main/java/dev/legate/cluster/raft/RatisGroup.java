@@ -56,6 +56,10 @@ final class RatisGroup implements ConsensusGroup {
 
   private static final Logger logger = LoggerFactory.getLogger(RatisGroup.class);
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(15);
+
+  /** An excluded member is still asked, because it can expose two old disks. */
+  private static final Duration EXCLUDED_MEMBER_TIMEOUT = Duration.ofSeconds(1);
+
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final ConsensusNode consensus;
@@ -72,6 +76,8 @@ final class RatisGroup implements ConsensusGroup {
   private final ClientId clientId = ClientId.randomId();
   private final boolean hadHistory;
   private final StallDetector stallDetector;
+  private final ExclusionLog exclusionLog;
+  private final ExclusionProposer exclusionProposer;
   private boolean recoveryRecorded;
 
   RatisGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
@@ -81,15 +87,17 @@ final class RatisGroup implements ConsensusGroup {
     directory = consensus.getDirectory(groupId);
     lineage = directory.readLineage();
     ratisGroupId = RaftGroupId.valueOf(directory.getUuid(lineage));
+    Set<String> lostMembers = directory.readLostMembers();
     guard =
         new RecoveryGuard(
             consensus.nodeName(),
-            directory.readLostMembers(),
+lostMembers,
             applier.getAppliedPosition().index());
     LogSegments segments = directory.prepareLog(applier.getAppliedPosition());
     hadHistory = directory.hasHistory();
     stateMachine = new RatisStateMachine(applier, segments, guard::getInheritedIndex);
-    endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine);
+    exclusionLog = new ExclusionLog(consensus.nodeName(), applier, stateMachine, !lostMembers.isEmpty() && !lostMembers.contains(applier.getExclusion().getMember()));
+    endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine, exclusionLog);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(consensus.nodeName()))
@@ -112,6 +120,7 @@ final class RatisGroup implements ConsensusGroup {
     RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()));
     Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
     stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
+    exclusionProposer = new ExclusionProposer(consensus, groupId, this, applier, division, monitorInterval);
     monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
@@ -138,17 +147,19 @@ final class RatisGroup implements ConsensusGroup {
   /** Asks the other members for their generations, without waiting for the answers. */
   void requestGenerations() {
     for (String node : RatisTypes.toNodeNames(division.getRaftConf().getAllPeers())) {
-      consensus.requestStatus(node, groupId, this::recordGenerations);
+      consensus.requestStatus(node, groupId, this::recordStatus);
     }
   }
 
   @Override
   public MemberStatus getStatus() throws IOException {
-    LogPosition lastEntry = getLastEntry();
+    ExclusionLog.LogEnd end = exclusionLog.readEnd();
+    LogPosition lastEntry = new LogPosition(end.lastEntry().getTerm(), end.lastEntry().getIndex());
     var _ = guard.checkRecovered(lastEntry);
     return getRoleStatus()
         .setLastTerm(lastEntry.term())
         .setLastIndex(lastEntry.index())
+.setExclusion(end.exclusion())
         .setGenerations(consensus.generations().getGenerations(groupId))
         .build();
   }
@@ -244,7 +255,12 @@ final class RatisGroup implements ConsensusGroup {
             ratisGroupId,
             CallId.getAndIncrement(),
             RatisTypes.toPeers(members));
-    waitForReply(server.setConfigurationAsync(request), timeout);
+    exclusionProposer.beginMemberChange(members);
+    try {
+      waitForReply(server.setConfigurationAsync(request), timeout);
+    } finally {
+      exclusionProposer.endMemberChange();
+    }
   }
 
   @Override
@@ -346,15 +362,17 @@ final class RatisGroup implements ConsensusGroup {
     stallDetector
         .checkProgress(status)
         .ifPresent(failure -> stateMachine.notifyLogFailed(failure, null));
+    exclusionProposer.checkMembers(status);
   }
 
   private void compareLogs() {
+    Deadline excludedMemberDeadline = Deadline.after(EXCLUDED_MEMBER_TIMEOUT);
     Optional<Boolean> compared =
         new StatusPoll(consensus, groupId)
             .pollUntil(
                 statuses -> {
-                  statuses.values().forEach(this::recordGenerations);
-                  return guard.compareLogs(statuses) ? Optional.of(true) : Optional.empty();
+                  statuses.values().forEach(this::recordStatus);
+                  return guard.compareLogs(statuses, excludedMemberDeadline.isExpired()) ? Optional.of(true) : Optional.empty();
                 },
                 Deadline.after(COMPARISON_TIMEOUT));
     if (compared.isEmpty() && !Thread.currentThread().isInterrupted()) {
@@ -365,19 +383,9 @@ final class RatisGroup implements ConsensusGroup {
     }
   }
 
-  private void recordGenerations(MemberStatus status) {
+  private void recordStatus(MemberStatus status) {
     consensus.generations().recordStatus(groupId, status);
-  }
-
-  private LogPosition getLastEntry() throws IOException {
-    try {
-      TermIndex last =
-          Objects.requireNonNullElseGet(
-              division.getRaftLog().getLastEntryTermIndex(), stateMachine::getLastAppliedTermIndex);
-      return new LogPosition(last.getTerm(), last.getIndex());
-    } catch (IllegalArgumentException | IllegalStateException e) {
-      throw new IOException("the log of shard " + groupId + " is closed", e);
-    }
+    exclusionProposer.recordAnswer(status);
   }
 
   @CanIgnoreReturnValue

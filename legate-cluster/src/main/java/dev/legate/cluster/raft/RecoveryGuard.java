@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Raft assumes that a disk never loses an acknowledged entry or a vote, but a node cannot tell
  * that its disk is an old copy. Whatever it once promised, another member witnessed. So after every
  * start it takes no part in the group until the other members have reported their terms and logs,
- * and from then on it acts as if it had seen the highest of each.
+ * and from then on it acts as if it had seen the highest of each. Only a member whose exclusion is
+ * confirmed need not report.
  */
 final class RecoveryGuard {
   private record Floor(long term, LogPosition lastEntry) {}
@@ -48,9 +49,10 @@ final class RecoveryGuard {
    * Evaluates statuses that were all taken after this member started.
    *
    * @param statuses by node name, including this member's own
+   * @param maySkipExcluded whether an excluded member has had the time to answer
    * @return whether they include a witness of every promise
    */
-  boolean compareLogs(Map<String, MemberStatus> statuses) {
+  boolean compareLogs(Map<String, MemberStatus> statuses, boolean maySkipExcluded) {
     MemberStatus own = statuses.get(self);
     if (own == null) {
       return false;
@@ -59,7 +61,7 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
-    boolean sufficient = updateFloor(related);
+    boolean sufficient = updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
     if (!sufficient && related.size() < statuses.size()) {
       waitReason =
           "a restore or a forced recovery separated this node's history from that of "
@@ -68,12 +70,21 @@ final class RecoveryGuard {
     return sufficient;
   }
 
-  private boolean updateFloor(Map<String, MemberStatus> statuses) {
+  private Set<String> findSkippedMembers(Map<String, MemberStatus> statuses) {
+    MemberStatus newest = Collections.max(statuses.values(), Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
+    return ExclusionRules.findSkippableMember(newest.getExclusion())
+        // A lost member may have known that the exclusion has ended.
+        .filter(member -> !statuses.containsKey(member) && lostMembers.isEmpty())
+        .map(Set::of)
+        .orElse(Set.of());
+  }
+
+  private boolean updateFloor(Map<String, MemberStatus> statuses, Set<String> skipped) {
     Optional<MemberStatus> newestMembership =
         statuses.values().stream()
             .filter(status -> status.getMembersCount() > 0)
             .max(Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
-    if (newestMembership.isEmpty() || !hasWitnesses(newestMembership.get(), statuses)) {
+    if (newestMembership.isEmpty() || !hasWitnesses(newestMembership.get(), statuses, skipped)) {
       return false;
     }
     long term = statuses.values().stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
@@ -135,14 +146,14 @@ final class RecoveryGuard {
     return current != null && Quorums.LOG_ORDER.compare(lastEntry, current.lastEntry()) >= 0;
   }
 
-  private boolean hasWitnesses(MemberStatus membership, Map<String, MemberStatus> statuses) {
+  private boolean hasWitnesses(MemberStatus membership, Map<String, MemberStatus> statuses, Set<String> skipped) {
     Function<String, MemberStatus> lookup =
         node -> statuses.getOrDefault(node, MemberStatus.getDefaultInstance());
     if (Quorums.isQuorum(
         membership, node -> !node.equals(self) && lookup.apply(node).getRecovered())) {
       return true;
     }
-    Set<String> members = Quorums.listAllMembers(membership);
+    Set<String> members = Sets.difference(Quorums.listAllMembers(membership), skipped);
     Set<String> silent = Sets.difference(members, Sets.union(statuses.keySet(), lostMembers));
     if (!silent.isEmpty()) {
       waitReason = "waiting to compare logs with " + String.join(", ", silent);

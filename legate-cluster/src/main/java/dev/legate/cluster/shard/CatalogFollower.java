@@ -56,7 +56,8 @@ final class CatalogFollower {
       downloads.downloadSnapshot(source, applier);
     }
     applyEntries(response);
-    return ShardApplier.covers(applier.getAppliedPosition(), source);
+    return source.getLeading()
+ ? ShardApplier.covers(applier.getAppliedPosition(), source) : applier.getAppliedPosition().index() >= source.getCommitIndex();
   }
 
   private void applyEntries(ReadLogResponse response) throws IOException {

@@ -1,5 +1,8 @@
 package dev.legate.cluster.shard;
 
+import java.util.Optional;
+import dev.legate.storage.LogPosition;
+import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.UncheckedTimeoutException;
@@ -47,13 +50,18 @@ final class CommandBatcher {
   private final int shardId;
   private final NodeContext context;
   private final GroupClient client;
+  private final Supplier<Optional<LogPosition>> appliedPosition;
   private final FairQueue<Submission> queue;
   private final Deque<Lane> idleLanes = new ArrayDeque<>();
   private final Timer commitTimer;
   private final DistributionSummary batchSizes;
   private final Counter overloads;
 
-  CommandBatcher(int shardId, NodeContext context, GroupClient client) {
+  /** What the local replica had applied when the latest batch timed out. */
+  private volatile Optional<LogPosition> stalledPosition = Optional.empty();
+
+  CommandBatcher(int shardId, NodeContext context, GroupClient client, Supplier<Optional<LogPosition>> appliedPosition) {
+    this.appliedPosition = appliedPosition;
     this.shardId = shardId;
     this.context = context;
     this.client = client;
@@ -120,9 +128,11 @@ final class CommandBatcher {
   }
 
   private boolean enqueue(Submission submission, long bytes) {
+    // Requests that wait for a stalled shard exhaust their user's memory before they fill the queue.
+    boolean stalled = stalledPosition.isPresent() && stalledPosition.equals(appliedPosition.get());
     Lane lane;
     synchronized (this) {
-      if (!queue.offer(
+      if ((stalled && idleLanes.isEmpty()) || !queue.offer(
           submission.commands().getFirst().getActor().getUserId(), submission, bytes)) {
         return false;
       }
@@ -174,6 +184,9 @@ final class CommandBatcher {
         .propose(lane.encodeNextBatch(commands), deadline)
         .thenAccept(reply -> {
           sample.stop(commitTimer);
+          if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
+            stalledPosition = reply.getOutcome() == ProposalReply.Outcome.COMMITTED ? Optional.empty() : appliedPosition.get();
+          }
           batchSizes.record(commands.size());
           distributeResults(batch, commands.size(), reply);
         });

@@ -106,8 +106,14 @@ final class Replica implements AutoCloseable {
 
   boolean isServing() {
     return caughtUp
+        // Until its inclusion commits, the shard cannot do without another member.
+        && !isExcluded()
         && !downloads.isBlockingApplier()
         && (leading || applier.getAppliedPosition().index() >= overdueIndex);
+  }
+
+  private boolean isExcluded() {
+    return applier.getExclusion().getMember().equals(context.nodeName());
   }
 
   boolean isLeading() {
@@ -199,7 +205,7 @@ final class Replica implements AutoCloseable {
       throw new IOException("The replica of shard " + shardId + " stopped", failure.get());
     }
     setLeading(current.getStatus().getLeading());
-    if (shardId == SiteCluster.METADATA_SHARD_ID && isExcludedFromVoters()) {
+    if (shardId == SiteCluster.METADATA_SHARD_ID && isOutsideMembership()) {
       closeGroup();
       directory.delete();
     } else if (!caughtUp && client.findLeader().isPresent()) {
@@ -209,7 +215,7 @@ final class Replica implements AutoCloseable {
   }
 
   /** A node outside the membership receives no entries, so its topology cannot tell it to leave. */
-  private boolean isExcludedFromVoters() {
+  private boolean isOutsideMembership() {
     if (isDesiredMember() && !admissionDeadline.isExpired()) {
       return false;
     }
@@ -242,8 +248,10 @@ final class Replica implements AutoCloseable {
   }
 
   private MemberStatus findSource() {
+    // Without a log, even a current copy cannot vote, and its vote may be needed for any leader.
+    long minimumIndex = applier.getAppliedPosition().index() + (directory.exists() ? 1 : 0);
     return client
-        .findCatchUpSource(applier.getAppliedPosition())
+        .findCatchUpSource(minimumIndex)
         .orElseThrow(() -> context.createOutageRefusal(shardId));
   }
 

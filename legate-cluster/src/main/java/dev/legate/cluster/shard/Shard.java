@@ -42,7 +42,7 @@ public final class Shard {
     this.id = id;
     this.context = context;
     client = new GroupClient(context.consensus(), id);
-    batcher = new CommandBatcher(id, context, client);
+    batcher = new CommandBatcher(id, context, client, () -> findReplica().map(local -> local.applier().getAppliedPosition()));
     fileReplicator = new FileReplicator(id, context, client);
     readTimer = context.meters().timer("legate.cluster.read");
   }

@@ -1,5 +1,11 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.cluster.proto.Exclusion;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -47,6 +53,8 @@ public final class ShardApplier implements LogApplier {
   /** Each retained log entry costs heap whatever its size. */
   private static final int MIN_COUNTED_ENTRY_BYTES = 1 << 10;
 
+  private static final Table<Exclusion> EXCLUSION = Table.ofMessages(0x9b, Exclusion.parser());
+
   private final int shardId;
   private final ShardStore store;
   private final ShardStateMachine stateMachine;
@@ -57,6 +65,7 @@ public final class ShardApplier implements LogApplier {
   private final Condition advanced = lock.newCondition();
   private final AtomicLong appliedBytes = new AtomicLong();
   private volatile LogPosition applied;
+  private volatile Exclusion exclusion;
 
   public ShardApplier(
       String site,
@@ -72,6 +81,7 @@ public final class ShardApplier implements LogApplier {
     this.defectListener = defectListener;
     stateMachine = new ShardStateMachine(site, shardId);
     applied = store.getAppliedPosition();
+    exclusion = readExclusion(store);
   }
 
   /** Returns whether the state at {@code position} has all that {@code leader} had committed. */
@@ -83,6 +93,11 @@ public final class ShardApplier implements LogApplier {
   @Override
   public LogPosition getAppliedPosition() {
     return applied;
+  }
+
+  @Override
+  public Exclusion getExclusion() {
+    return exclusion;
   }
 
   @Override
@@ -103,8 +118,11 @@ public final class ShardApplier implements LogApplier {
     WriteBuffer buffer = new WriteBuffer(store.reader());
     List<Evaluation> evaluations = new ArrayList<>();
     BatchResult result = BatchResult.getDefaultInstance();
-    if (!content.isEmpty()) {
-      CommandBatch batch = CommandBatch.parseFrom(content);
+    CommandBatch batch = CommandBatch.parseFrom(content);
+    if (batch.hasExclusion()) {
+      new MutableTables(buffer, ShardView.SHARD_TABLES_ID).put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+    }
+    if (batch.getCommandsCount() > 0) {
       result =
           new ProposerSessions(buffer)
               .applyOnce(batch, position.index(), () -> evaluateBatch(batch, buffer, evaluations));
@@ -121,6 +139,9 @@ public final class ShardApplier implements LogApplier {
     }
     store.commit(buffer, storingCommands, position);
     appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, content.size()));
+    if (batch.hasExclusion()) {
+      exclusion = batch.getExclusion();
+    }
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {
       if (!evaluation.outcome().records().isEmpty()
@@ -137,6 +158,7 @@ public final class ShardApplier implements LogApplier {
     try {
       store.importSnapshot(snapshot);
     } finally {
+      exclusion = readExclusion(store);
       publishPosition(store.getAppliedPosition());
     }
   }
@@ -176,6 +198,10 @@ public final class ShardApplier implements LogApplier {
       result.addResults(outcome.result());
     }
     return result.build();
+  }
+
+  private static Exclusion readExclusion(ShardStore store) {
+    return new Tables(store.reader(), ShardView.SHARD_TABLES_ID).find(EXCLUSION, Key.EMPTY).orElse(Exclusion.getDefaultInstance());
   }
 
   private void reportDefect(Command command, RuntimeException defect) {

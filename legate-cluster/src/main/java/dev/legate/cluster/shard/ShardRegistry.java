@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.cluster.proto.Exclusion;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -52,6 +53,7 @@ public final class ShardRegistry implements AutoCloseable {
     registerGauge(
         "legate.cluster.shards.recovering",
         shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
+    registerGauge("legate.cluster.shards.excluding", shard -> shard.findReplica().filter(replica -> replica.applier().getExclusion().getPhase() == Exclusion.Phase.CONFIRMED).isPresent() ? 1 : 0);
     registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
     registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
     TimeGauge.builder(

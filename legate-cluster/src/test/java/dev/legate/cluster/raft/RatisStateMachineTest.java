@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +53,11 @@ class RatisStateMachineTest {
     @Override
     public LogPosition getAppliedPosition() {
       return LogPosition.NONE;
+    }
+
+    @Override
+    public Exclusion getExclusion() {
+      return Exclusion.getDefaultInstance();
     }
 
     @Override

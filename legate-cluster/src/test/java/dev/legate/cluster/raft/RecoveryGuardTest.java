@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import java.util.EnumSet;
+import dev.legate.cluster.proto.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.proto.Generations;
@@ -59,6 +61,17 @@ class RecoveryGuardTest {
   }
 
   @Test
+  void skipsSilentMemberOnlyIfNewestLogConfirmsItsExclusion() {
+    Exclusion.Builder exclusion = Exclusion.newBuilder().setMember("c").setPhase(Exclusion.Phase.CONFIRMED);
+    MemberStatus.Builder own = createStatus("b", 1, 10).setExclusion(exclusion);
+
+    for (Exclusion.Phase phase : EnumSet.range(Exclusion.Phase.INCLUDED, Exclusion.Phase.REVOKED)) {
+      assertThat(compareLogs(own, createStatus("a", 1, 20).setExclusion(exclusion.setPhase(phase))))
+          .as("%s", phase).isEqualTo(phase == Exclusion.Phase.CONFIRMED);
+    }
+  }
+
+  @Test
   void waitsForMemberThatOnlyNewerLogNames() {
     MemberStatus.Builder newer = createStatus("c", 2, 30).setMembers(0, "d");
 
@@ -108,7 +121,7 @@ class RecoveryGuardTest {
   private boolean compareLogs(MemberStatus.Builder... statuses) {
     return guard.compareLogs(
         Stream.of(statuses)
-            .collect(Collectors.toMap(MemberStatus.Builder::getNode, MemberStatus.Builder::build)));
+            .collect(Collectors.toMap(MemberStatus.Builder::getNode, MemberStatus.Builder::build)), /* maySkipExcluded= */ true);
   }
 
   private static MemberStatus.Builder createStatus(String node, long term, long lastIndex) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.node;
 
+import static org.awaitility.Awaitility.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,13 +90,16 @@ class StalledDiskTest {
         };
     TrackedBranch main = new TrackedBranch(user, project, "main");
     main.push(site.node(0));
-    site.nodes()
-        .forEach(
-            node -> cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, PROJECT_SHARD_LOG_GLOB));
+    TestNode leader = findLeader();
+    List<TestNode> followers = site.nodes().stream().filter(node -> !node.equals(leader)).toList();
+    followers.forEach(this::hangProjectLogs);
 
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Boolean>> clients =
           Stream.generate(() -> executor.submit(client)).limit(FLOOD_CLIENT_COUNT).toList();
+      // A leader whose disk hung first would hand the shard to a follower that is about to hang.
+      await().atMost(TestCluster.TIMEOUT).until(() -> followers.stream().noneMatch(node -> cluster.disk(node).listAffectedPaths().isEmpty()));
+      hangProjectLogs(leader);
       boolean refusedDuringStall = refusal.await(TestCluster.TIMEOUT.toSeconds(), SECONDS);
       refusal.countDown();
       site.nodes().forEach(node -> cluster.disk(node).clearFault());
@@ -112,5 +116,17 @@ class StalledDiskTest {
           .forEach((ref, report) ->
               assertThat(refs.contains(ref)).as("%s", report).isEqualTo(report.isAcknowledged()));
     }
+  }
+
+  private void hangProjectLogs(TestNode node) {
+    cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, PROJECT_SHARD_LOG_GLOB);
+  }
+
+  /** Only the leader names no better node for a push. */
+  private TestNode findLeader() {
+    String path = "/" + project.fullName() + ".git/info/refs?service=git-receive-pack";
+    return await().atMost(TestCluster.TIMEOUT)
+        .until(() -> site.nodes().stream().filter(node -> node.api(user).send(node.api(user).newRequest(path).build()).headers().firstValue("X-Legate-Nodes").isEmpty()).toList(), leaders -> leaders.size() == 1)
+        .getFirst();
   }
 }
