@@ -27,8 +27,8 @@ public record ClusterConfig(
     long raftLogRetentionBytes,
     Duration payloadRetention,
     Duration recordRetention,
- Duration exclusionDelay,
- Duration rebuildDelay) {
+    Duration exclusionDelay,
+    Duration rebuildDelay) {
   public ClusterConfig {
     checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
     checkAtLeast("requestTimeout", requestTimeout, electionTimeout.multipliedBy(4));
@@ -37,8 +37,8 @@ public record ClusterConfig(
     checkAtLeast("raftLogRetentionBytes", raftLogRetentionBytes, 64L << 10);
     checkAtLeast("payloadRetention", payloadRetention, Duration.ofSeconds(1));
     checkAtLeast("recordRetention", recordRetention, payloadRetention);
-checkAtLeast("exclusionDelay", exclusionDelay, Duration.ofSeconds(1));
-checkAtLeast("rebuildDelay", rebuildDelay, Duration.ofSeconds(1));
+    checkAtLeast("exclusionDelay", exclusionDelay, Duration.ofSeconds(1));
+    checkAtLeast("rebuildDelay", rebuildDelay, Duration.ofSeconds(1));
   }
 
   public static ClusterConfig defaults() {
@@ -49,7 +49,9 @@ checkAtLeast("rebuildDelay", rebuildDelay, Duration.ofSeconds(1));
         64L << 20,
         32L << 20,
         Duration.ofDays(7),
-        Duration.ofDays(180), Duration.ofSeconds(30), Duration.ofMinutes(10));
+        Duration.ofDays(180),
+        Duration.ofSeconds(30),
+        Duration.ofMinutes(10));
   }
 
   private static <T extends Comparable<T>> void checkAtLeast(String name, T value, T minimum) {

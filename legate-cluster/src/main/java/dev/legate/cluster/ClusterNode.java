@@ -179,6 +179,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   /** Opens the ports and begins recovery, without waiting for other nodes. */
   public void start() throws IOException {
     context.consensus().start();
+    context.consensus().health().start(this::canServe, context.rpcClient()::renewConnections);
     shards.start();
     rpcServer.start();
     tasks.forEach(PeriodicTask::start);
@@ -314,6 +315,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public boolean isReady() {
+    return canServe() && !context.consensus().health().getOwnHealth().getWithdrawn();
+  }
+
+  private boolean canServe() {
     if (draining || !catalog.isCurrent()) {
       return false;
     }

@@ -1,25 +1,27 @@
 package dev.legate.cluster;
 
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import java.util.Set;
-import java.time.Duration;
-import dev.legate.cluster.admin.ForcedRecovery;
-import org.junit.jupiter.api.Test;
-import dev.legate.storage.NodeStore;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.storage.NodeStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts of a site whose node c has been down for longer than the exclusion delay. */
 class ExclusionTest {
   private static final long PROJECT_ID = 7;
   private static final int SHARD_COUNT = 2;
   private static final ClusterConfig CONFIG =
-      TestSite.createConfig(Duration.ofSeconds(4), 64 << 10, Duration.ofSeconds(2), Duration.ofHours(1));
+      TestSite.createConfig(
+          Duration.ofSeconds(4), 64 << 10, Duration.ofSeconds(2), Duration.ofHours(1));
 
   @TempDir Path directory;
   private TestSite site;
@@ -77,7 +79,8 @@ class ExclusionTest {
   void excludedNodeFormsMajorityOnlyOnceOperatorDeclaresAnotherLost() throws IOException {
     site.stop("a", "b");
     site.start("b", "c");
-    assertThatThrownBy(() -> site.read("b", PROJECT_ID, "key")).hasMessageContaining("no working majority");
+    assertThatThrownBy(() -> site.read("b", PROJECT_ID, "key"))
+        .hasMessageContaining("no working majority");
 
     site.stop("b", "c");
     for (String node : List.of("b", "c")) {
@@ -102,12 +105,15 @@ class ExclusionTest {
 
   private void waitUntilExcluding(int shardCount, String... nodes) {
     for (String node : nodes) {
-      TestSite.waitUntil(() -> site.getMeters(node).get("legate.cluster.shards.excluding").gauge().value() == shardCount);
+      TestSite.waitUntil(() ->
+          site.getMeters(node).get("legate.cluster.shards.excluding").gauge().value()
+              == shardCount);
     }
   }
 
   private void assertNewValueAt(String... nodes) {
     site.awaitReady(nodes);
-    assertThat(nodes).allSatisfy(node -> assertThat(site.read(node, PROJECT_ID, "key")).isEqualTo("new"));
+    assertThat(nodes)
+        .allSatisfy(node -> assertThat(site.read(node, PROJECT_ID, "key")).isEqualTo("new"));
   }
 }

@@ -79,10 +79,15 @@ final class TestSite implements AutoCloseable {
 
   static ClusterConfig createConfig(Duration requestTimeout, long raftLogRetentionBytes) {
     ClusterConfig defaults = ClusterConfig.defaults();
-    return createConfig(requestTimeout, raftLogRetentionBytes, defaults.exclusionDelay(), defaults.rebuildDelay());
+    return createConfig(
+        requestTimeout, raftLogRetentionBytes, defaults.exclusionDelay(), defaults.rebuildDelay());
   }
 
-  static ClusterConfig createConfig(Duration requestTimeout, long raftLogRetentionBytes, Duration exclusionDelay, Duration rebuildDelay) {
+  static ClusterConfig createConfig(
+      Duration requestTimeout,
+      long raftLogRetentionBytes,
+      Duration exclusionDelay,
+      Duration rebuildDelay) {
     ClusterConfig defaults = ClusterConfig.defaults();
     return new ClusterConfig(
         defaults.electionTimeout(),
@@ -91,7 +96,9 @@ final class TestSite implements AutoCloseable {
         defaults.maxQueuedBytes(),
         raftLogRetentionBytes,
         defaults.payloadRetention(),
-        defaults.recordRetention(), exclusionDelay, rebuildDelay);
+        defaults.recordRetention(),
+        exclusionDelay,
+        rebuildDelay);
   }
 
   static Command createWrite(long projectId, String key, String value) {

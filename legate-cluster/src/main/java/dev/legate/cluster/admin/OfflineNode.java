@@ -1,11 +1,11 @@
 package dev.legate.cluster.admin;
 
-import dev.legate.cluster.proto.CommandBatch;
-import dev.legate.cluster.proto.Exclusion;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;
@@ -61,8 +61,13 @@ final class OfflineNode {
     ShardApplier applier = createApplier(shardId);
     LogPosition last = applier.getAppliedPosition();
     // The new members may be too few to decide without one that the old history excluded.
-    ByteString inclusion = CommandBatch.newBuilder().setExclusion(Exclusion.getDefaultInstance()).build().toByteString();
-    applier.apply(new LogPosition(last.term() + TERM_GAP, last.index() + 1), content.concat(inclusion));
+    ByteString inclusion =
+        CommandBatch.newBuilder()
+            .setExclusion(Exclusion.getDefaultInstance())
+            .build()
+            .toByteString();
+    applier.apply(
+        new LogPosition(last.term() + TERM_GAP, last.index() + 1), content.concat(inclusion));
     store.openShard(shardId).flush();
   }
 

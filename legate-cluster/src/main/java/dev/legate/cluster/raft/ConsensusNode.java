@@ -9,7 +9,9 @@ import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
+import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
@@ -49,6 +51,8 @@ public final class ConsensusNode implements AutoCloseable {
   private final ClusterConfig config;
   private final PeerDirectory peers;
   private final PeerClient client;
+  private final HealthMonitor health;
+  private final PeerRouter router;
   private final PeerServer server;
   private final CoarseTimeouts timeouts = new CoarseTimeouts();
   private final ElectionTimeout electionTimeout;
@@ -75,6 +79,13 @@ public final class ConsensusNode implements AutoCloseable {
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, executor, peers::findAddress);
+    health =
+        new HealthMonitor(
+            nodeName(),
+            GroupDirectory.resolveParent(settings.dataDirectory()).resolve("disk-probe"),
+            peers::listNodes,
+            this::sendPing);
+    router = new PeerRouter(client, health);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -109,6 +120,17 @@ public final class ConsensusNode implements AutoCloseable {
     return electionTimeout.getCurrent();
   }
 
+  public HealthMonitor health() {
+    return health;
+  }
+
+  /**
+   * Returns whether {@code node} has been silent for so long that its replicas should be rebuilt.
+   */
+  public boolean isLost(String node) {
+    return health.getSilence(node).compareTo(config.rebuildDelay()) >= 0;
+  }
+
   public GroupDirectory getDirectory(int groupId) {
     return new GroupDirectory(settings.dataDirectory(), groupId);
   }
@@ -131,6 +153,7 @@ public final class ConsensusNode implements AutoCloseable {
   public void close() {
     server.close();
     client.close();
+    health.close();
     ticker.close();
     timeouts.close();
     generationTask.close();
@@ -170,8 +193,8 @@ public final class ConsensusNode implements AutoCloseable {
     return timeouts;
   }
 
-  PeerClient client() {
-    return client;
+  PeerRouter router() {
+    return router;
   }
 
   Optional<RatisGroup> findGroup(int groupId) {
@@ -204,7 +227,7 @@ public final class ConsensusNode implements AutoCloseable {
         return completedFuture(Optional.empty());
       }
     }
-    return client
+    return router
         .startCall(
             node,
             new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId),
@@ -218,6 +241,12 @@ public final class ConsensusNode implements AutoCloseable {
                   .completeOnTimeout(Optional.empty(), JOIN_RETRY_DELAY.toMillis(), MILLISECONDS)
               : completedFuture(Optional.empty());
         });
+  }
+
+  private CompletableFuture<NodeHealth> sendPing(String node) {
+    return client
+        .startCall(node, new PeerRequest(PeerRequest.Operation.PING, 0), CALL_TIMEOUT, () -> false)
+        .thenApply(reply -> PeerReply.parseContent(NodeHealth.parser(), reply));
   }
 
   private void runTick() {
@@ -253,6 +282,8 @@ public final class ConsensusNode implements AutoCloseable {
                 group -> group.endpoint().expediteCommit(callerNode, status.getCommitIndex()));
         yield completedFuture(status.toByteArray());
       }
+      case PING -> completedFuture(health.getOwnHealth().toByteArray());
+      case RELAY -> router.relayRequest(request);
       case PROPOSE ->
           getGroup(groupId)
               .propose(request.content().toByteArray())

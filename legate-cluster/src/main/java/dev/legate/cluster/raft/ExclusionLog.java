@@ -1,20 +1,21 @@
 package dev.legate.cluster.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.server.protocol.TermIndex;
-import java.io.IOException;
-import dev.legate.cluster.proto.CommandBatch;
-import org.apache.ratis.server.raftlog.RaftLog;
-import dev.legate.storage.LogPosition;
-import dev.legate.cluster.proto.Exclusion;
 import com.google.protobuf.WireFormat;
+import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.Exclusion;
+import dev.legate.storage.LogPosition;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the last {@link Exclusion} in a member's log, and applies it to what the member sends. */
 final class ExclusionLog {
   /** The first byte of an entry whose only field is the exclusion. */
-  private static final int EXCLUSION_TAG = (CommandBatch.EXCLUSION_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int EXCLUSION_TAG =
+      (CommandBatch.EXCLUSION_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   record LogEnd(TermIndex lastEntry, Exclusion exclusion) {}
 
@@ -30,7 +31,8 @@ final class ExclusionLog {
    * @param overridden an operator declared a member lost, so the present exclusion may be of the
    *     only other member that is left
    */
-  ExclusionLog(String self, LogApplier applier, RatisStateMachine stateMachine, boolean overridden) {
+  ExclusionLog(
+      String self, LogApplier applier, RatisStateMachine stateMachine, boolean overridden) {
     this.self = self;
     this.applier = applier;
     this.stateMachine = stateMachine;
@@ -75,7 +77,8 @@ final class ExclusionLog {
   private Optional<LogEnd> tryReadEnd(RaftLog log) throws IOException {
     LogEnd cached = cachedEnd;
     LogPosition applied = applier.getAppliedPosition();
-    LogEnd start = new LogEnd(TermIndex.valueOf(applied.term(), applied.index()), applier.getExclusion());
+    LogEnd start =
+        new LogEnd(TermIndex.valueOf(applied.term(), applied.index()), applier.getExclusion());
     TermIndex lastEntry = log.getLastEntryTermIndex();
     if (lastEntry == null || lastEntry.getIndex() <= applied.index()) {
       return Optional.of(start);
@@ -103,6 +106,8 @@ final class ExclusionLog {
         exclusion = CommandBatch.parseFrom(content.asReadOnlyByteBuffer()).getExclusion();
       }
     }
-    return log.contains(lastEntry) ? Optional.of(new LogEnd(lastEntry, exclusion)) : Optional.empty();
+    return log.contains(lastEntry)
+        ? Optional.of(new LogEnd(lastEntry, exclusion))
+        : Optional.empty();
   }
 }

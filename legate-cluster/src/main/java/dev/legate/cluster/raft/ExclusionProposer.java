@@ -1,17 +1,18 @@
 package dev.legate.cluster.raft;
 
-import java.util.Set;
-import java.util.Optional;
-import java.time.Duration;
-import org.slf4j.Logger;
-import org.apache.ratis.server.RaftServer;
-import java.util.Map;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.legate.cluster.proto.MemberStatus;
-import org.slf4j.LoggerFactory;
 import dev.legate.cluster.proto.Exclusion;
+import dev.legate.cluster.proto.MemberStatus;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Makes a leader exclude a member that stays silent, and include it again once it answers. */
 final class ExclusionProposer {
   private static final Logger logger = LoggerFactory.getLogger(ExclusionProposer.class);
@@ -29,7 +30,13 @@ final class ExclusionProposer {
   private final Set<String> answeredMembers = ConcurrentHashMap.newKeySet();
   private volatile boolean changingMembers;
 
-  ExclusionProposer(ConsensusNode consensus, int groupId, ConsensusGroup group, LogApplier applier, RaftServer.Division division, Duration checkInterval) {
+  ExclusionProposer(
+      ConsensusNode consensus,
+      int groupId,
+      ConsensusGroup group,
+      LogApplier applier,
+      RaftServer.Division division,
+      Duration checkInterval) {
     this.consensus = consensus;
     this.groupId = groupId;
     this.group = group;
@@ -62,12 +69,15 @@ final class ExclusionProposer {
     }
   }
 
-  /** Suspends proposals, unless {@code members} could not commit the end of the present exclusion. */
+  /**
+   * Suspends proposals, unless {@code members} could not commit the end of the present exclusion.
+   */
   void beginMemberChange(List<String> members) throws IOException {
     synchronized (division) {
       String excluded = group.getStatus().getExclusion().getMember();
       if (!hasMajorityWithout(members, excluded)) {
-        throw new IOException("%s have no majority while %s is excluded".formatted(members, excluded));
+        throw new IOException(
+            "%s have no majority while %s is excluded".formatted(members, excluded));
       }
       changingMembers = true;
     }
@@ -86,14 +96,19 @@ final class ExclusionProposer {
     Optional<String> subject =
         switch (current.getPhase()) {
           case INCLUDED -> findMemberToExclude(own);
-          case CONFIRMED -> Optional.of(current.getMember()).filter(member -> !own.getMembersList().contains(member) || (answeredMembers.contains(member) && isAnswering(member)));
+          case CONFIRMED ->
+              Optional.of(current.getMember())
+                  .filter(member ->
+                      !own.getMembersList().contains(member)
+                          || (answeredMembers.contains(member) && isAnswering(member)));
           case EXCLUDED, REVOKED, UNRECOGNIZED -> Optional.of(current.getMember());
         };
     return subject.map(found -> ExclusionRules.createNextPhase(current, found));
   }
 
   private Optional<String> findMemberToExclude(MemberStatus own) {
-    List<String> silent = own.getMembersList().stream().filter(member -> !isAnswering(member)).toList();
+    List<String> silent =
+        own.getMembersList().stream().filter(member -> !isAnswering(member)).toList();
     if (silent.size() != 1 || changingMembers || !Quorums.hasSettledMembership(own)) {
       return Optional.empty();
     }
@@ -115,7 +130,11 @@ final class ExclusionProposer {
   }
 
   private void proposePhase(Exclusion next) {
-    logger.info("Shard {}: proposing the exclusion phase {} {}", groupId, next.getPhase(), next.getMember());
+    logger.info(
+        "Shard {}: proposing the exclusion phase {} {}",
+        groupId,
+        next.getPhase(),
+        next.getMember());
     var _ = group.propose(ExclusionLog.encodeEntry(next));
   }
 }

@@ -1,7 +1,8 @@
 package dev.legate.cluster.raft;
 
-import java.util.Optional;
 import dev.legate.cluster.proto.Exclusion;
+import java.util.Optional;
+
 /** What a member may do, given the last {@link Exclusion} in its log, committed or not. */
 final class ExclusionRules {
   private ExclusionRules() {}
@@ -9,7 +10,8 @@ final class ExclusionRules {
   /** Returns the phase after {@code current}, which excludes {@code member} if it is the first. */
   static Exclusion createNextPhase(Exclusion current, String member) {
     return switch (current.getPhase()) {
-      case INCLUDED -> Exclusion.newBuilder().setPhase(Exclusion.Phase.EXCLUDED).setMember(member).build();
+      case INCLUDED ->
+          Exclusion.newBuilder().setPhase(Exclusion.Phase.EXCLUDED).setMember(member).build();
       case EXCLUDED -> current.toBuilder().setPhase(Exclusion.Phase.CONFIRMED).build();
       case CONFIRMED -> current.toBuilder().setPhase(Exclusion.Phase.REVOKED).build();
       case REVOKED, UNRECOGNIZED -> Exclusion.getDefaultInstance();
@@ -23,11 +25,16 @@ final class ExclusionRules {
   static boolean permitsVoteRequest(Exclusion current, String candidate, String voter) {
     // A snapshot can give the excluded member a log that is new enough to win.
     return permitsEntries(current, voter)
-        && (!current.getMember().equals(candidate) || current.getPhase() == Exclusion.Phase.REVOKED);
+        && (!current.getMember().equals(candidate)
+            || current.getPhase() == Exclusion.Phase.REVOKED);
   }
 
-  /** Returns the member that witnessed no promise, if {@code newest} ends the newest reported log. */
+  /**
+   * Returns the member that witnessed no promise, if {@code newest} ends the newest reported log.
+   */
   static Optional<String> findSkippableMember(Exclusion newest) {
-    return newest.getPhase() == Exclusion.Phase.CONFIRMED ? Optional.of(newest.getMember()) : Optional.empty();
+    return newest.getPhase() == Exclusion.Phase.CONFIRMED
+        ? Optional.of(newest.getMember())
+        : Optional.empty();
   }
 }

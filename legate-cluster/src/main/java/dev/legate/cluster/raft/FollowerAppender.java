@@ -84,12 +84,12 @@ final class FollowerAppender extends LogAppenderBase {
       FollowerInfo follower,
       ConsensusNode consensus,
       int groupId,
-ExclusionLog exclusionLog,
+      ExclusionLog exclusionLog,
       Set<FollowerAppender> runningAppenders) {
     super(division, leader, follower);
     this.consensus = consensus;
     this.groupId = groupId;
-this.exclusionLog = exclusionLog;
+    this.exclusionLog = exclusionLog;
     this.runningAppenders = runningAppenders;
     followerName = follower.getId().toString();
     heartbeatInterval = consensus.electionTimeout().getHeartbeatInterval();
@@ -319,7 +319,7 @@ this.exclusionLog = exclusionLog;
         Deadline.after(
             groupId == SiteCluster.METADATA_SHARD_ID ? Duration.ZERO : COMMIT_NOTICE_DELAY);
     return consensus
-        .client()
+        .router()
         .startCall(
             followerName,
             new PeerRequest(operation, groupId, content),

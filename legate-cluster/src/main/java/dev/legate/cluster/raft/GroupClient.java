@@ -11,7 +11,6 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
-import dev.legate.storage.LogPosition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -95,9 +94,9 @@ public final class GroupClient {
   }
 
   /**
-   * Returns the leader, or else a recovered member that has applied {@code minimumIndex}. A
-   * group whose followers all need a snapshot has no leader until one of them has got it, and a
-   * node that has yet to copy the topology may not know the addresses of a quorum.
+   * Returns the leader, or else a recovered member that has applied {@code minimumIndex}. A group
+   * whose followers all need a snapshot has no leader until one of them has got it, and a node that
+   * has yet to copy the topology may not know the addresses of a quorum.
    */
   public Optional<MemberStatus> findCatchUpSource(long minimumIndex) {
     Predicate<MemberStatus> isAhead =
@@ -105,9 +104,13 @@ public final class GroupClient {
             status.getRecovered()
                 && status.getAppliedIndex() >= minimumIndex
                 && consensus.acceptsLineage(groupId, status.getLineage());
+    // Downloads are not relayed.
+    Predicate<String> isDirect = node -> consensus.health().findRelay(node).isEmpty();
     return pollForLeader()
+        .filter(leader -> isDirect.test(leader.getNode()))
         .or(() ->
             consensus.peers().listExpectedMembers(groupId).stream()
+                .filter(isDirect)
                 .flatMap(node -> consensus.tryFetchStatus(node, groupId).stream())
                 .filter(isAhead)
                 .max(
@@ -177,7 +180,7 @@ public final class GroupClient {
     PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
     Duration timeout = Comparators.min(deadline.getRemaining(), ConsensusNode.CALL_TIMEOUT);
     return consensus
-        .client()
+        .router()
         .startCall(leader, request, timeout, () -> isReplaced(leader))
         .thenApply(reply -> PeerReply.parseContent(ProposalReply.parser(), reply))
         .exceptionally(failure -> {
@@ -232,7 +235,9 @@ public final class GroupClient {
     }
     Optional<MemberStatus> soleMember = evaluateStatuses(Map.of(own.getNode(), own));
     Optional<String> peer =
-        own.getLeader().equals(own.getNode()) ? fastestPeer : Optional.of(own.getLeader());
+        own.getLeader().equals(own.getNode())
+            ? fastestPeer.filter(consensus.health()::isHealthy)
+            : Optional.of(own.getLeader());
     CompletableFuture<Optional<MemberStatus>> leader =
         soleMember.isPresent() || peer.isEmpty()
             ? completedFuture(soleMember)

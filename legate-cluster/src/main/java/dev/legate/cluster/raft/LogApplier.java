@@ -1,7 +1,7 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.Exclusion;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 

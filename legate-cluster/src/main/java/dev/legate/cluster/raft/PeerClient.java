@@ -73,14 +73,14 @@ final class PeerClient implements AutoCloseable {
     Thread.ofPlatform().daemon().name("raft-watchdog").start(this::watchCalls);
   }
 
-  byte[] call(String node, PeerRequest request, Duration timeout) throws IOException {
+  static byte[] awaitReply(Future<byte[]> reply) throws IOException {
     try {
-      return startCall(node, request, timeout, () -> false).get();
+      return reply.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IOException("The call to " + node + " was interrupted", e);
+      throw new IOException("The call was interrupted", e);
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.Optional;
 
 /** What this node believes about the other nodes of its site. It may be out of date. */
 public interface PeerDirectory {
+  List<NodeAddress> listNodes();
+
   Optional<NodeAddress> findAddress(String node);
 
   /** Returns whether {@code node} belongs to the site. Any other node's certificate is refused. */

@@ -22,12 +22,18 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
     START_ELECTION(3),
     REQUIRE_SNAPSHOT(4),
     GET_STATUS(5),
-    PROPOSE(6);
+    PROPOSE(6),
+    PING(7),
+    RELAY(8);
 
     private final int code;
 
     Operation(int code) {
       this.code = code;
+    }
+
+    int getCode() {
+      return code;
     }
 
     static Operation fromCode(int code) throws IOException {

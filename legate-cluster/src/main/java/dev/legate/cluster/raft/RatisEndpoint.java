@@ -55,7 +55,11 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private volatile boolean snapshotRequired;
 
   RatisEndpoint(
-      ConsensusNode consensus, int groupId, RecoveryGuard guard, RatisStateMachine stateMachine, ExclusionLog exclusionLog) {
+      ConsensusNode consensus,
+      int groupId,
+      RecoveryGuard guard,
+      RatisStateMachine stateMachine,
+      ExclusionLog exclusionLog) {
     this.consensus = consensus;
     this.groupId = groupId;
     this.guard = guard;
@@ -150,7 +154,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     requireNotDraining();
     requireVotePermitted(request);
-    exclusionLog.requireVoteRequestPermitted(request.getServerRequest().getReplyId().toStringUtf8());
+    exclusionLog.requireVoteRequestPermitted(
+        request.getServerRequest().getReplyId().toStringUtf8());
     return RequestVoteReplyProto.parseFrom(
         callPeer(request.getServerRequest(), Operation.REQUEST_VOTE, request.toByteArray()));
   }
@@ -184,7 +189,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new FollowerAppender(division, leader, follower, consensus, groupId, exclusionLog, appenders);
+    return new FollowerAppender(
+        division, leader, follower, consensus, groupId, exclusionLog, appenders);
   }
 
   @Override
@@ -239,12 +245,14 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   @CanIgnoreReturnValue
   private byte[] callPeer(RaftRpcRequestProto header, Operation operation, byte[] content)
       throws IOException {
-    return consensus
-        .client()
-        .call(
-            header.getReplyId().toStringUtf8(),
-            new PeerRequest(operation, groupId, content),
-            ConsensusNode.CALL_TIMEOUT);
+    return PeerClient.awaitReply(
+        consensus
+            .router()
+            .startCall(
+                header.getReplyId().toStringUtf8(),
+                new PeerRequest(operation, groupId, content),
+                ConsensusNode.CALL_TIMEOUT,
+                () -> false));
   }
 
   private void requireVotePermitted(RequestVoteRequestProto request) throws IOException {

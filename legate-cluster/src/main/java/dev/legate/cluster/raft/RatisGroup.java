@@ -89,14 +89,16 @@ final class RatisGroup implements ConsensusGroup {
     ratisGroupId = RaftGroupId.valueOf(directory.getUuid(lineage));
     Set<String> lostMembers = directory.readLostMembers();
     guard =
-        new RecoveryGuard(
-            consensus.nodeName(),
-lostMembers,
-            applier.getAppliedPosition().index());
+        new RecoveryGuard(consensus.nodeName(), lostMembers, applier.getAppliedPosition().index());
     LogSegments segments = directory.prepareLog(applier.getAppliedPosition());
     hadHistory = directory.hasHistory();
     stateMachine = new RatisStateMachine(applier, segments, guard::getInheritedIndex);
-    exclusionLog = new ExclusionLog(consensus.nodeName(), applier, stateMachine, !lostMembers.isEmpty() && !lostMembers.contains(applier.getExclusion().getMember()));
+    exclusionLog =
+        new ExclusionLog(
+            consensus.nodeName(),
+            applier,
+            stateMachine,
+            !lostMembers.isEmpty() && !lostMembers.contains(applier.getExclusion().getMember()));
     endpoint = new RatisEndpoint(consensus, groupId, guard, stateMachine, exclusionLog);
     server =
         RaftServer.newBuilder()
@@ -120,7 +122,8 @@ lostMembers,
     RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()));
     Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
     stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
-    exclusionProposer = new ExclusionProposer(consensus, groupId, this, applier, division, monitorInterval);
+    exclusionProposer =
+        new ExclusionProposer(consensus, groupId, this, applier, division, monitorInterval);
     monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
@@ -159,7 +162,7 @@ lostMembers,
     return getRoleStatus()
         .setLastTerm(lastEntry.term())
         .setLastIndex(lastEntry.index())
-.setExclusion(end.exclusion())
+        .setExclusion(end.exclusion())
         .setGenerations(consensus.generations().getGenerations(groupId))
         .build();
   }
@@ -372,7 +375,9 @@ lostMembers,
             .pollUntil(
                 statuses -> {
                   statuses.values().forEach(this::recordStatus);
-                  return guard.compareLogs(statuses, excludedMemberDeadline.isExpired()) ? Optional.of(true) : Optional.empty();
+                  return guard.compareLogs(statuses, excludedMemberDeadline.isExpired())
+                      ? Optional.of(true)
+                      : Optional.empty();
                 },
                 Deadline.after(COMPARISON_TIMEOUT));
     if (compared.isEmpty() && !Thread.currentThread().isInterrupted()) {

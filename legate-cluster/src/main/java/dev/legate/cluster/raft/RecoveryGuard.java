@@ -61,7 +61,8 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
-    boolean sufficient = updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
+    boolean sufficient =
+        updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
     if (!sufficient && related.size() < statuses.size()) {
       waitReason =
           "a restore or a forced recovery separated this node's history from that of "
@@ -71,7 +72,9 @@ final class RecoveryGuard {
   }
 
   private Set<String> findSkippedMembers(Map<String, MemberStatus> statuses) {
-    MemberStatus newest = Collections.max(statuses.values(), Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
+    MemberStatus newest =
+        Collections.max(
+            statuses.values(), Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
     return ExclusionRules.findSkippableMember(newest.getExclusion())
         // A lost member may have known that the exclusion has ended.
         .filter(member -> !statuses.containsKey(member) && lostMembers.isEmpty())
@@ -146,7 +149,8 @@ final class RecoveryGuard {
     return current != null && Quorums.LOG_ORDER.compare(lastEntry, current.lastEntry()) >= 0;
   }
 
-  private boolean hasWitnesses(MemberStatus membership, Map<String, MemberStatus> statuses, Set<String> skipped) {
+  private boolean hasWitnesses(
+      MemberStatus membership, Map<String, MemberStatus> statuses, Set<String> skipped) {
     Function<String, MemberStatus> lookup =
         node -> statuses.getOrDefault(node, MemberStatus.getDefaultInstance());
     if (Quorums.isQuorum(

@@ -11,6 +11,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** One multiplexed TCP connection to one node, opened on first use and after each failure. */
 public final class RpcChannel {
@@ -88,11 +89,20 @@ public final class RpcChannel {
   }
 
   /** Fails all calls in progress and drops the connection, for a link that has gone silent. */
-  public synchronized void reconnect() {
+  public void reconnect() {
+    replaceConnection(ManagedChannel::shutdownNow);
+  }
+
+  /** Uses a new connection for later calls, and lets those in progress finish. */
+  void renewConnection() {
+    replaceConnection(ManagedChannel::shutdown);
+  }
+
+  private synchronized void replaceConnection(Consumer<ManagedChannel> shutDown) {
     ManagedChannel previous = channel;
     if (!previous.isShutdown()) {
       channel = builder.build();
-      previous.shutdownNow();
+      shutDown.accept(previous);
     }
   }
 

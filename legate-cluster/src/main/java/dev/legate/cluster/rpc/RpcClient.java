@@ -41,6 +41,14 @@ public final class RpcClient implements AutoCloseable {
     return channel;
   }
 
+  /** Stops using the connections to a node of this site, which an outage may have left silent. */
+  public void renewConnections(String node) {
+    NodeIdentity peer = new NodeIdentity(site, node);
+    channels.values().stream()
+        .filter(channel -> channel.peer().equals(peer))
+        .forEach(RpcChannel::renewConnection);
+  }
+
   @Override
   public void close() {
     closed = true;

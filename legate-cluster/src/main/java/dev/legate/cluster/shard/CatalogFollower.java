@@ -57,7 +57,8 @@ final class CatalogFollower {
     }
     applyEntries(response);
     return source.getLeading()
- ? ShardApplier.covers(applier.getAppliedPosition(), source) : applier.getAppliedPosition().index() >= source.getCommitIndex();
+        ? ShardApplier.covers(applier.getAppliedPosition(), source)
+        : applier.getAppliedPosition().index() >= source.getCommitIndex();
   }
 
   private void applyEntries(ReadLogResponse response) throws IOException {

@@ -1,8 +1,5 @@
 package dev.legate.cluster.shard;
 
-import java.util.Optional;
-import dev.legate.storage.LogPosition;
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.UncheckedTimeoutException;
@@ -18,6 +15,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import dev.legate.storage.LogPosition;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
@@ -27,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Turns this node's concurrent commands for one shard into few log entries. A command never waits
@@ -60,7 +60,11 @@ final class CommandBatcher {
   /** What the local replica had applied when the latest batch timed out. */
   private volatile Optional<LogPosition> stalledPosition = Optional.empty();
 
-  CommandBatcher(int shardId, NodeContext context, GroupClient client, Supplier<Optional<LogPosition>> appliedPosition) {
+  CommandBatcher(
+      int shardId,
+      NodeContext context,
+      GroupClient client,
+      Supplier<Optional<LogPosition>> appliedPosition) {
     this.appliedPosition = appliedPosition;
     this.shardId = shardId;
     this.context = context;
@@ -128,12 +132,14 @@ final class CommandBatcher {
   }
 
   private boolean enqueue(Submission submission, long bytes) {
-    // Requests that wait for a stalled shard exhaust their user's memory before they fill the queue.
+    // Requests that wait for a stalled shard exhaust their user's memory before they fill the
+    // queue.
     boolean stalled = stalledPosition.isPresent() && stalledPosition.equals(appliedPosition.get());
     Lane lane;
     synchronized (this) {
-      if ((stalled && idleLanes.isEmpty()) || !queue.offer(
-          submission.commands().getFirst().getActor().getUserId(), submission, bytes)) {
+      if ((stalled && idleLanes.isEmpty())
+          || !queue.offer(
+              submission.commands().getFirst().getActor().getUserId(), submission, bytes)) {
         return false;
       }
       lane = idleLanes.pollFirst();
@@ -185,7 +191,10 @@ final class CommandBatcher {
         .thenAccept(reply -> {
           sample.stop(commitTimer);
           if (reply.getOutcome() != ProposalReply.Outcome.NOT_ACCEPTED) {
-            stalledPosition = reply.getOutcome() == ProposalReply.Outcome.COMMITTED ? Optional.empty() : appliedPosition.get();
+            stalledPosition =
+                reply.getOutcome() == ProposalReply.Outcome.COMMITTED
+                    ? Optional.empty()
+                    : appliedPosition.get();
           }
           batchSizes.record(commands.size());
           distributeResults(batch, commands.size(), reply);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.DownloadRequest;
@@ -31,6 +32,9 @@ final class FileReplicator {
   // Nodes send signs of life even while their disks hang, so the size bounds the wait.
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
+  private static final int MAX_PULL_ATTEMPTS = 3;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
   private record Answer(String node, Optional<String> failure) {}
 
   private final int shardId;
@@ -54,7 +58,7 @@ final class FileReplicator {
     ShardPlacement placement = context.topology().getPlacement(shardId);
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     for (String node : Placements.listHolders(placement)) {
-      Thread.startVirtualThread(() -> answers.add(requestPull(node, request)));
+      Thread.startVirtualThread(() -> answers.add(requestPullWithRetries(node, request)));
     }
     try {
       waitForMajority(
@@ -93,13 +97,31 @@ final class FileReplicator {
     // The whole shard would wait while its leader fetched the file. One that takes more than twice
     // as long as the majority loses its leadership over the entry instead.
     Deadline leaderDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
-    while (client.findLeader().filter(pending::contains).isPresent()
+    while (client
+            .findLeader()
+            .filter(pending::contains)
+            .filter(context.consensus().health()::isHealthy)
+            .isPresent()
         && !leaderDeadline.isExpired()) {
       Answer answer = answers.poll(LEADER_CHECK_INTERVAL.toMillis(), MILLISECONDS);
       if (answer != null) {
         pending.remove(answer.node());
       }
     }
+  }
+
+  /** A connection that an earlier outage or restart has broken fails only when it is next used. */
+  private Answer requestPullWithRetries(String node, DownloadRequest request) {
+    Answer answer = requestPull(node, request);
+    for (int attemptCount = 1;
+        attemptCount < MAX_PULL_ATTEMPTS
+            && answer.failure().isPresent()
+            && context.consensus().health().isConnected(node);
+        attemptCount++) {
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      answer = requestPull(node, request);
+    }
+    return answer;
   }
 
   private Answer requestPull(String node, DownloadRequest request) {

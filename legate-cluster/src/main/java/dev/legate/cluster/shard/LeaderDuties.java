@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,10 @@ public final class LeaderDuties {
 
   /** Takes at most one step for each shard. */
   public void advance() {
+    if (context.consensus().health().getOwnHealth().getWithdrawn()) {
+      scheduledTransfers.clear();
+      forEachGroupInParallel(this::handOverGroup);
+    }
     for (Shard shard : shards.list()) {
       Optional<ConsensusGroup> group = shard.findReplica().flatMap(Replica::findGroup);
       if (group.isEmpty() || !shard.isLeader()) {
@@ -72,18 +77,24 @@ public final class LeaderDuties {
 
   /** Hands every shard that this node leads to another member, and stands for no more elections. */
   public void drain() {
+    forEachGroupInParallel((shardId, group) -> {
+      group.startDraining();
+      handOverGroup(shardId, group);
+    });
+  }
+
+  private void forEachGroupInParallel(BiConsumer<Integer, ConsensusGroup> action) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Shard shard : shards.list()) {
         shard
             .findReplica()
             .flatMap(Replica::findGroup)
-            .ifPresent(group -> executor.execute(() -> drainGroup(shard.id(), group)));
+            .ifPresent(group -> executor.execute(() -> action.accept(shard.id(), group)));
       }
     }
   }
 
-  private void drainGroup(int shardId, ConsensusGroup group) {
-    group.startDraining();
+  private void handOverGroup(int shardId, ConsensusGroup group) {
     try {
       MemberStatus status = group.getStatus();
       if (status.getLeading()) {
@@ -138,6 +149,7 @@ public final class LeaderDuties {
             () -> new ScheduledTransfer(Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), 0));
     Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
+            .filter(context.consensus().health()::isHealthy)
             .flatMap(node -> findSuccessorStatus(shardId, status, node))
             .filter(member ->
                 !member.getStarting() && member.getAppliedIndex() >= transfer.commitIndex());
@@ -157,6 +169,7 @@ public final class LeaderDuties {
       throws IOException {
     List<String> others = new ArrayList<>(candidates);
     Collections.shuffle(others);
+    context.sortByHealth(others);
     Optional<MemberStatus> successor = Optional.empty();
     for (String node : others) {
       if (successor.map(MemberStatus::getStarting).orElse(true)) {

@@ -43,6 +43,16 @@ public record NodeContext(
             .build());
   }
 
+  /**
+   * Moves the nodes that are withdrawn or not connected to the end, keeping the order otherwise.
+   */
+  void sortByHealth(List<String> nodes) {
+    List<String> unhealthy =
+        nodes.stream().filter(node -> !consensus.health().isHealthy(node)).toList();
+    nodes.removeAll(unhealthy);
+    nodes.addAll(unhealthy);
+  }
+
   RefusedException createOutageRefusal(int shardId) {
     return new RefusedException(
         Refusal.Code.UNAVAILABLE,

@@ -42,7 +42,12 @@ public final class Shard {
     this.id = id;
     this.context = context;
     client = new GroupClient(context.consensus(), id);
-    batcher = new CommandBatcher(id, context, client, () -> findReplica().map(local -> local.applier().getAppliedPosition()));
+    batcher =
+        new CommandBatcher(
+            id,
+            context,
+            client,
+            () -> findReplica().map(local -> local.applier().getAppliedPosition()));
     fileReplicator = new FileReplicator(id, context, client);
     readTimer = context.meters().timer("legate.cluster.read");
   }
@@ -135,6 +140,7 @@ public final class Shard {
     nodes.sort(
         Comparator.comparing((String node) -> !isSettledMember(placement, node))
             .thenComparing(node -> !leader.equals(Optional.of(node))));
+    context.sortByHealth(nodes);
     return new ShardLocation(id, List.copyOf(nodes), leader);
   }
 

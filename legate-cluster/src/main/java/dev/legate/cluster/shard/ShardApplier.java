@@ -1,11 +1,5 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.core.kv.Table;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Tables;
-import dev.legate.core.ShardView;
-import dev.legate.core.kv.Key;
-import dev.legate.cluster.proto.Exclusion;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,12 +8,18 @@ import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.BatchResult;
 import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.raft.LogApplier;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.Messages;
 import dev.legate.core.Outcome;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.PlacementStep;
@@ -120,7 +120,8 @@ public final class ShardApplier implements LogApplier {
     BatchResult result = BatchResult.getDefaultInstance();
     CommandBatch batch = CommandBatch.parseFrom(content);
     if (batch.hasExclusion()) {
-      new MutableTables(buffer, ShardView.SHARD_TABLES_ID).put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+      new MutableTables(buffer, ShardView.SHARD_TABLES_ID)
+          .put(EXCLUSION, Key.EMPTY, batch.getExclusion());
     }
     if (batch.getCommandsCount() > 0) {
       result =
@@ -201,7 +202,9 @@ public final class ShardApplier implements LogApplier {
   }
 
   private static Exclusion readExclusion(ShardStore store) {
-    return new Tables(store.reader(), ShardView.SHARD_TABLES_ID).find(EXCLUSION, Key.EMPTY).orElse(Exclusion.getDefaultInstance());
+    return new Tables(store.reader(), ShardView.SHARD_TABLES_ID)
+        .find(EXCLUSION, Key.EMPTY)
+        .orElse(Exclusion.getDefaultInstance());
   }
 
   private void reportDefect(Command command, RuntimeException defect) {

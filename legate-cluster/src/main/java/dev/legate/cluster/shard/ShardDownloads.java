@@ -15,6 +15,7 @@ import dev.legate.storage.ShardStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +108,10 @@ final class ShardDownloads implements AutoCloseable {
         .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(8));
   }
 
-  /** Returns the shard's other holders, {@code preferredSource} first and the leader next. */
+  /**
+   * Returns the shard's other holders. Of the healthy ones, {@code preferredSource} is first and
+   * the leader next.
+   */
   private List<String> listSources(Optional<String> preferredSource) {
     Optional<String> leader = client.findLeader();
     Set<String> sources = new LinkedHashSet<>();
@@ -115,7 +119,9 @@ final class ShardDownloads implements AutoCloseable {
     leader.ifPresent(sources::add);
     sources.addAll(context.topology().listExpectedMembers(shardId));
     sources.remove(context.nodeName());
-    return List.copyOf(sources);
+    List<String> sorted = new ArrayList<>(sources);
+    context.sortByHealth(sorted);
+    return sorted;
   }
 
   @Override

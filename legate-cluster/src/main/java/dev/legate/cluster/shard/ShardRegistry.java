@@ -1,6 +1,5 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.cluster.proto.Exclusion;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupDirectory;
@@ -53,9 +53,22 @@ public final class ShardRegistry implements AutoCloseable {
     registerGauge(
         "legate.cluster.shards.recovering",
         shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
-    registerGauge("legate.cluster.shards.excluding", shard -> shard.findReplica().filter(replica -> replica.applier().getExclusion().getPhase() == Exclusion.Phase.CONFIRMED).isPresent() ? 1 : 0);
+    registerGauge(
+        "legate.cluster.shards.excluding",
+        shard ->
+            shard
+                    .findReplica()
+                    .filter(replica ->
+                        replica.applier().getExclusion().getPhase() == Exclusion.Phase.CONFIRMED)
+                    .isPresent()
+                ? 1
+                : 0);
     registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
     registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
+    Gauge.builder(
+            "legate.cluster.withdrawn",
+            () -> context.consensus().health().getOwnHealth().getWithdrawn() ? 1 : 0)
+        .register(context.meters());
     TimeGauge.builder(
             "legate.cluster.election.timeout",
             () -> context.consensus().getElectionTimeout().toMillis(),

@@ -12,6 +12,7 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
+import dev.legate.cluster.raft.Quorums;
 import dev.legate.core.number.UniqueIds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,22 +27,28 @@ import java.util.function.Predicate;
 public final class PlacementPlanner {
   public static final int REPLICA_COUNT = 3;
 
-  /** Bounds the snapshot traffic that mere rebalancing sends to one node. */
+  /** Bounds the snapshot traffic that rebalancing and rebuilding send to one node. */
   private static final int MAX_INCOMING_MOVES = 2;
 
   private final Topology.Builder plan;
+  private final List<String> lostNodes;
   private final List<String> stayingNodes;
   private final List<String> destinations;
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> incomingCounts = HashMultiset.create();
 
-  private PlacementPlanner(Topology topology, Predicate<String> isReachable) {
+  private PlacementPlanner(
+      Topology topology, Predicate<String> isReachable, Predicate<String> isLost) {
     plan = topology.toBuilder();
-    stayingNodes =
+    List<String> nodes =
         topology.getNodesList().stream()
             .filter(node -> !node.getLeaving())
             .map(TopologyNode::getName)
             .toList();
+    List<String> lost = nodes.stream().filter(isLost).toList();
+    // Without spare nodes, a shard keeps its lost member in case that returns.
+    lostNodes = nodes.size() - lost.size() >= REPLICA_COUNT ? lost : List.of();
+    stayingNodes = nodes.stream().filter(node -> !lostNodes.contains(node)).toList();
     destinations = stayingNodes.stream().filter(isReachable).toList();
     countReplicas();
   }
@@ -67,7 +74,7 @@ public final class PlacementPlanner {
         .sorted(Comparator.comparing(NodeAddress::name))
         .map(SiteTopology::toTopologyNode)
         .forEach(empty::addNodes);
-    PlacementPlanner planner = new PlacementPlanner(empty.build(), _ -> true);
+    PlacementPlanner planner = new PlacementPlanner(empty.build(), _ -> true, _ -> false);
     planner.addShards(shardCount);
     planner.plan.getShardsBuilder(SiteCluster.METADATA_SHARD_ID).setCreating(false);
     return planner.plan.build();
@@ -75,8 +82,11 @@ public final class PlacementPlanner {
 
   /** Returns {@code topology} with the next steps towards a balanced site, if there are any. */
   static Topology planNextSteps(
-      Topology topology, Optional<ProjectLoads> loads, Predicate<String> isReachable) {
-    PlacementPlanner planner = new PlacementPlanner(topology, isReachable);
+      Topology topology,
+      Optional<ProjectLoads> loads,
+      Predicate<String> isReachable,
+      Predicate<String> isLost) {
+    PlacementPlanner planner = new PlacementPlanner(topology, isReachable, isLost);
     planner.plan.getShardsBuilderList().forEach(planner::restoreReplicaCount);
     // Optional work waits while any node is down, which would otherwise skew it.
     if (planner.destinations.equals(planner.stayingNodes) && !topology.hasMove()) {
@@ -132,10 +142,20 @@ public final class PlacementPlanner {
   private void restoreReplicaCount(ShardPlacement.Builder shard) {
     List<String> desired = Placements.listDesiredMembers(shard);
     List<String> filled = fillMembers(desired.stream().filter(stayingNodes::contains).toList());
+    if (!Collections.disjoint(desired, lostNodes) && !canRebuild(shard, filled)) {
+      return;
+    }
     // A leaving member stays until its successor is reachable.
     if (!filled.equals(desired) && filled.size() >= Math.min(desired.size(), stayingNodes.size())) {
       startMove(shard, filled);
     }
+  }
+
+  private boolean canRebuild(ShardPlacementOrBuilder shard, List<String> members) {
+    return Quorums.isMajority(shard.getMembersList(), node -> !lostNodes.contains(node))
+        && members.stream()
+            .filter(node -> !Placements.listDesiredMembers(shard).contains(node))
+            .allMatch(node -> incomingCounts.count(node) < MAX_INCOMING_MOVES);
   }
 
   private void rebalanceShards() {

@@ -124,6 +124,7 @@ public final class SiteTopology implements PeerDirectory {
         : ShardPlacement.getDefaultInstance();
   }
 
+  @Override
   public List<NodeAddress> listNodes() {
     List<NodeAddress> nodes =
         topology.getNodesList().stream().map(SiteTopology::toAddress).toList();

@@ -58,8 +58,10 @@ public final class TopologyController {
             : updateWeights(recordProgress(current));
     // Nodes are probed only when there is something to plan.
     if (updated.equals(current)
-        && !PlacementPlanner.planNextSteps(current, loads, _ -> true).equals(current)) {
-      updated = PlacementPlanner.planNextSteps(current, loads, this::isReachable);
+        && !PlacementPlanner.planNextSteps(current, loads, _ -> true, consensus::isLost)
+            .equals(current)) {
+      updated =
+          PlacementPlanner.planNextSteps(current, loads, this::isReachable, consensus::isLost);
     }
     if (!updated.equals(current)
         && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {

@@ -1,18 +1,19 @@
 package dev.legate.cluster.raft;
 
-import java.util.Random;
-import java.util.Map;
-import dev.legate.cluster.proto.MemberStatus;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.ArrayList;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.legate.cluster.proto.Exclusion;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
-import java.util.Optional;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.function.Consumer;
 
 /**
  * A Raft group that takes random steps under the real {@link RecoveryGuard}, {@link ExclusionRules}
@@ -29,7 +30,8 @@ final class GroupModel {
     ELECT_EXCLUDED
   }
 
-  private record Entry(long term, int index, Exclusion exclusion, List<String> members, List<String> oldMembers) {}
+  private record Entry(
+      long term, int index, Exclusion exclusion, List<String> members, List<String> oldMembers) {}
 
   private record Disk(long term, List<Entry> log) {
     Entry getLastEntry() {
@@ -50,7 +52,9 @@ final class GroupModel {
   private static final int MAX_MESSAGE_COUNT = 12;
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
   private static final Disk INITIAL_DISK =
-      new Disk(0, List.of(new Entry(0, 0, Exclusion.getDefaultInstance(), NAMES.subList(0, 3), List.of())));
+      new Disk(
+          0,
+          List.of(new Entry(0, 0, Exclusion.getDefaultInstance(), NAMES.subList(0, 3), List.of())));
 
   /** One process. A restart replaces it. */
   private final class Member {
@@ -75,8 +79,10 @@ final class GroupModel {
     MemberStatus getStatus() {
       Entry last = disk.getLastEntry();
       Exclusion.Builder exclusion = last.exclusion().toBuilder();
-      if ((defect == Defect.SKIP_BEFORE_CONFIRMATION && exclusion.getPhase() == Exclusion.Phase.EXCLUDED)
-          || (defect == Defect.SKIP_AFTER_REVOCATION && exclusion.getPhase() == Exclusion.Phase.REVOKED)) {
+      if ((defect == Defect.SKIP_BEFORE_CONFIRMATION
+              && exclusion.getPhase() == Exclusion.Phase.EXCLUDED)
+          || (defect == Defect.SKIP_AFTER_REVOCATION
+              && exclusion.getPhase() == Exclusion.Phase.REVOKED)) {
         exclusion.setPhase(Exclusion.Phase.CONFIRMED);
       }
       return MemberStatus.newBuilder()
@@ -143,7 +149,9 @@ final class GroupModel {
   }
 
   private void rollBack(Member member) {
-    if (rolledBackName.filter(name -> !name.equals(member.name) && !members.get(name).guard.isRecovered()).isEmpty()) {
+    if (rolledBackName
+        .filter(name -> !name.equals(member.name) && !members.get(name).guard.isRecovered())
+        .isEmpty()) {
       rolledBackName = Optional.of(member.name);
       restart(member.name, savedDisks.getOrDefault(member.name, INITIAL_DISK));
     }
@@ -152,34 +160,46 @@ final class GroupModel {
   private void importSnapshot(Member member, Member source) {
     List<Entry> snapshot = source.disk.log().subList(0, source.commitIndex + 1);
     if (!member.disk.contains(snapshot.getLast())) {
-      restart(member.name, new Disk(Math.max(member.disk.term(), snapshot.getLast().term()), snapshot));
+      restart(
+          member.name, new Disk(Math.max(member.disk.term(), snapshot.getLast().term()), snapshot));
     }
   }
 
   private void compareLogs(Member member) {
-    pollStatuses(member, status -> {
-      member.reports.put(status.getNode(), status);
-      member.reports.put(member.name, member.getStatus());
-      member.guard.compareLogs(member.reports, /* maySkipExcluded= */ true);
-    });
+    pollStatuses(
+        member,
+        status -> {
+          member.reports.put(status.getNode(), status);
+          member.reports.put(member.name, member.getStatus());
+          member.guard.compareLogs(member.reports, /* maySkipExcluded= */ true);
+        });
   }
 
   private void startRead(Member reader) {
     int requiredIndex = committed.getLast().index();
     Map<String, MemberStatus> statuses = new HashMap<>();
-    pollStatuses(reader, status -> {
-      statuses.put(status.getNode(), status);
-      Quorums.findConfirmedLeader(statuses)
-          .ifPresent(leader -> checkState(leader.getCommitIndex() >= requiredIndex, "A read misses entry %s", requiredIndex));
-    });
+    pollStatuses(
+        reader,
+        status -> {
+          statuses.put(status.getNode(), status);
+          Quorums.findConfirmedLeader(statuses)
+              .ifPresent(leader ->
+                  checkState(
+                      leader.getCommitIndex() >= requiredIndex,
+                      "A read misses entry %s",
+                      requiredIndex));
+        });
   }
 
   private void pollStatuses(Member caller, Consumer<MemberStatus> consumer) {
     for (Member callee : members.values()) {
-      send(caller, callee, () -> {
-        MemberStatus status = callee.getStatus();
-        send(callee, caller, () -> consumer.accept(status));
-      });
+      send(
+          caller,
+          callee,
+          () -> {
+            MemberStatus status = callee.getStatus();
+            send(callee, caller, () -> consumer.accept(status));
+          });
     }
   }
 
@@ -187,24 +207,35 @@ final class GroupModel {
     MemberStatus status = candidate.getStatus();
     long term = status.getTerm() + 1;
     LogPosition position = candidate.disk.getPosition();
-    if (candidate.isLeader() || !status.getMembersList().contains(candidate.name) || !candidate.guard.permitsVote(term, position)) {
+    if (candidate.isLeader()
+        || !status.getMembersList().contains(candidate.name)
+        || !candidate.guard.permitsVote(term, position)) {
       return;
     }
     candidate.disk = new Disk(term, candidate.disk.log());
     Set<String> votes = new HashSet<>(Set.of(candidate.name));
     String checkedName = defect == Defect.ELECT_EXCLUDED ? "other" : candidate.name;
     for (Member voter : members.values()) {
-      if (!voter.equals(candidate) && ExclusionRules.permitsVoteRequest(status.getExclusion(), checkedName, voter.name)) {
-        send(candidate, voter, () -> {
-          if (tryVote(voter, term, position)) {
-            send(voter, candidate, () -> {
-              votes.add(voter.name);
-              if (candidate.disk.term() == term && !candidate.isLeader() && Quorums.isQuorum(status, votes::contains)) {
-                becomeLeader(candidate);
+      if (!voter.equals(candidate)
+          && ExclusionRules.permitsVoteRequest(status.getExclusion(), checkedName, voter.name)) {
+        send(
+            candidate,
+            voter,
+            () -> {
+              if (tryVote(voter, term, position)) {
+                send(
+                    voter,
+                    candidate,
+                    () -> {
+                      votes.add(voter.name);
+                      if (candidate.disk.term() == term
+                          && !candidate.isLeader()
+                          && Quorums.isQuorum(status, votes::contains)) {
+                        becomeLeader(candidate);
+                      }
+                    });
               }
             });
-          }
-        });
       }
     }
   }
@@ -239,13 +270,25 @@ final class GroupModel {
     } else if (ready && choice < 20 && !lastCommitted.oldMembers().isEmpty()) {
       extendLog(leader, last.exclusion(), last.members(), List.of());
     } else if (ready && choice < 11 && isOtherMember && !last.members().contains("d")) {
-      extendLog(leader, last.exclusion(), NAMES.stream().filter(name -> !name.equals(other)).toList(), last.members());
-    } else if (ready && choice < 50 && isOtherMember && last.exclusion().equals(lastCommitted.exclusion())) {
-      extendLog(leader, ExclusionRules.createNextPhase(last.exclusion(), other), last.members(), last.oldMembers());
+      extendLog(
+          leader,
+          last.exclusion(),
+          NAMES.stream().filter(name -> !name.equals(other)).toList(),
+          last.members());
+    } else if (ready
+        && choice < 50
+        && isOtherMember
+        && last.exclusion().equals(lastCommitted.exclusion())) {
+      extendLog(
+          leader,
+          ExclusionRules.createNextPhase(last.exclusion(), other),
+          last.members(),
+          last.oldMembers());
     }
   }
 
-  private static void extendLog(Member leader, Exclusion exclusion, List<String> members, List<String> oldMembers) {
+  private static void extendLog(
+      Member leader, Exclusion exclusion, List<String> members, List<String> oldMembers) {
     List<Entry> log = new ArrayList<>(leader.disk.log());
     leader.matchIndexes.put(leader.name, log.size());
     log.add(new Entry(leader.disk.term(), log.size(), exclusion, members, oldMembers));
@@ -255,33 +298,54 @@ final class GroupModel {
   private void replicate(Member leader, Member follower) {
     Disk sent = leader.disk;
     if (follower.equals(leader)
-        || (defect != Defect.SEND_ENTRIES_TO_EXCLUDED && !ExclusionRules.permitsEntries(sent.getLastEntry().exclusion(), follower.name))) {
+        || (defect != Defect.SEND_ENTRIES_TO_EXCLUDED
+            && !ExclusionRules.permitsEntries(sent.getLastEntry().exclusion(), follower.name))) {
       return;
     }
     List<Entry> prefix = sent.log().subList(0, sent.log().size() - random.nextInt(4) / 3);
-    send(leader, follower, () -> {
-      MemberStatus status = follower.getStatus();
-      if (status.getTerm() > sent.term()) {
-        send(follower, leader, () -> leader.disk = new Disk(Math.max(leader.disk.term(), status.getTerm()), leader.disk.log()));
-      } else if (status.getTermKnown()) {
-        follower.disk = new Disk(sent.term(), follower.disk.contains(prefix.getLast()) ? follower.disk.log() : prefix);
-        send(follower, leader, () -> {
-          if (leader.disk.term() == sent.term()) {
-            recordMatch(leader, follower.name, prefix);
+    send(
+        leader,
+        follower,
+        () -> {
+          MemberStatus status = follower.getStatus();
+          if (status.getTerm() > sent.term()) {
+            send(
+                follower,
+                leader,
+                () ->
+                    leader.disk =
+                        new Disk(
+                            Math.max(leader.disk.term(), status.getTerm()), leader.disk.log()));
+          } else if (status.getTermKnown()) {
+            follower.disk =
+                new Disk(
+                    sent.term(),
+                    follower.disk.contains(prefix.getLast()) ? follower.disk.log() : prefix);
+            send(
+                follower,
+                leader,
+                () -> {
+                  if (leader.disk.term() == sent.term()) {
+                    recordMatch(leader, follower.name, prefix);
+                  }
+                });
           }
         });
-      }
-    });
   }
 
   private void recordMatch(Member leader, String follower, List<Entry> prefix) {
     Entry last = prefix.getLast();
     leader.matchIndexes.merge(follower, last.index(), Math::max);
     if (last.term() == leader.disk.term()
-        && Quorums.isQuorum(leader.getStatus(), name -> leader.matchIndexes.getOrDefault(name, 0) >= last.index())) {
+        && Quorums.isQuorum(
+            leader.getStatus(),
+            name -> leader.matchIndexes.getOrDefault(name, 0) >= last.index())) {
       leader.commitIndex = Math.max(leader.commitIndex, last.index());
       int commonIndex = Math.min(last.index(), committed.getLast().index());
-      checkState(prefix.get(commonIndex).equals(committed.get(commonIndex)), "Two entries were committed at index %s", commonIndex);
+      checkState(
+          prefix.get(commonIndex).equals(committed.get(commonIndex)),
+          "Two entries were committed at index %s",
+          commonIndex);
       committed = prefix.size() > committed.size() ? prefix : committed;
     }
   }
@@ -296,7 +360,8 @@ final class GroupModel {
   private void deliverMessages() {
     for (int count = random.nextInt(8); count > 0 && !messages.isEmpty(); count--) {
       Message message = pickElement(messages);
-      if (!message.sender().name.equals(isolatedName) && !message.receiver().name.equals(isolatedName)) {
+      if (!message.sender().name.equals(isolatedName)
+          && !message.receiver().name.equals(isolatedName)) {
         messages.remove(message);
         if (members.containsValue(message.receiver())) {
           message.delivery().run();

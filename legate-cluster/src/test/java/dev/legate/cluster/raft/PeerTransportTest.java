@@ -95,7 +95,7 @@ class PeerTransportTest {
             Thread::startVirtualThread,
             node -> Optional.of(new NodeAddress(node, "127.0.0.1", 1, server.getPort())))) {
       client.start();
-      return client.call(expectedNode, REQUEST, TIMEOUT);
+      return PeerClient.awaitReply(client.startCall(expectedNode, REQUEST, TIMEOUT, () -> false));
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.legate.cluster.raft;
 
-import java.util.EnumSet;
-import dev.legate.cluster.proto.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.Generations;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,12 +62,14 @@ class RecoveryGuardTest {
 
   @Test
   void skipsSilentMemberOnlyIfNewestLogConfirmsItsExclusion() {
-    Exclusion.Builder exclusion = Exclusion.newBuilder().setMember("c").setPhase(Exclusion.Phase.CONFIRMED);
+    Exclusion.Builder exclusion =
+        Exclusion.newBuilder().setMember("c").setPhase(Exclusion.Phase.CONFIRMED);
     MemberStatus.Builder own = createStatus("b", 1, 10).setExclusion(exclusion);
 
     for (Exclusion.Phase phase : EnumSet.range(Exclusion.Phase.INCLUDED, Exclusion.Phase.REVOKED)) {
       assertThat(compareLogs(own, createStatus("a", 1, 20).setExclusion(exclusion.setPhase(phase))))
-          .as("%s", phase).isEqualTo(phase == Exclusion.Phase.CONFIRMED);
+          .as("%s", phase)
+          .isEqualTo(phase == Exclusion.Phase.CONFIRMED);
     }
   }
 
@@ -121,7 +123,8 @@ class RecoveryGuardTest {
   private boolean compareLogs(MemberStatus.Builder... statuses) {
     return guard.compareLogs(
         Stream.of(statuses)
-            .collect(Collectors.toMap(MemberStatus.Builder::getNode, MemberStatus.Builder::build)), /* maySkipExcluded= */ true);
+            .collect(Collectors.toMap(MemberStatus.Builder::getNode, MemberStatus.Builder::build)),
+        /* maySkipExcluded= */ true);
   }
 
   private static MemberStatus.Builder createStatus(String node, long term, long lastIndex) {

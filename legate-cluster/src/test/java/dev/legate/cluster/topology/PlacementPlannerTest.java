@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,39 @@ class PlacementPlannerTest {
     assertThat(countLeaders(topology, 2 * nodeCount)).containsOnly(2);
   }
 
+  @Test
+  void rebuildsFewReplicasAtOnceAndOnlyOnSpareNodes() {
+    assertThat(listRebuildingShards(3, "node-0")).isEmpty();
+    assertThat(listRebuildingShards(4, "node-0", "node-1")).isEmpty();
+
+    List<ShardPlacement> shards = listRebuildingShards(4, "node-0");
+    assertThat(shards).allMatch(shard -> !shard.getTargetMembersList().contains("node-0"));
+    assertThat(
+            countOccurrences(
+                shards.stream()
+                    .filter(shard -> shard.getId() > 0)
+                    .map(shard -> shard.getTargetMembers(2))
+                    .toList()))
+        .containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void rebuildsNoShardThatHasLostItsMajority() {
+    assertThat(listRebuildingShards(5, "node-0", "node-1"))
+        .isNotEmpty()
+        .noneMatch(shard -> shard.getMembersList().containsAll(List.of("node-0", "node-1")));
+  }
+
+  private List<ShardPlacement> listRebuildingShards(int nodeCount, String... lostNodes) {
+    Predicate<String> isLost = List.of(lostNodes)::contains;
+    Topology topology = runToCompletion(planSite(nodeCount, 20));
+    return PlacementPlanner.planNextSteps(topology, Optional.empty(), isLost.negate(), isLost)
+        .getShardsList()
+        .stream()
+        .filter(shard -> shard.getTargetMembersCount() > 0)
+        .toList();
+  }
+
   private void addProjects(int shardCount, int projectCount) {
     IntStream.rangeClosed(1, projectCount)
         .forEach(id -> sizes.put(id % shardCount + 1, (long) id, 0L));
@@ -75,7 +110,7 @@ class PlacementPlannerTest {
     ProjectLoads loads = new ProjectLoads(sizes, requestCounts);
     Topology.Builder next =
         PlacementPlanner.planNextSteps(
-            ShardWeights.updateWeights(topology, loads), Optional.of(loads), _ -> true)
+            ShardWeights.updateWeights(topology, loads), Optional.of(loads), _ -> true, _ -> false)
             .toBuilder();
     for (long id : next.getMove().getProjectIdsList()) {
       sizes.put(next.getMove().getTarget(), id, sizes.remove(next.getMove().getSource(), id));
@@ -105,10 +140,14 @@ class PlacementPlannerTest {
   }
 
   private static Topology planSite(int nodeCount) {
+    return planSite(nodeCount, 2 * nodeCount);
+  }
+
+  private static Topology planSite(int nodeCount, int shardCount) {
     return PlacementPlanner.planSite(
         "frankfurt",
         IntStream.range(0, nodeCount).mapToObj(PlacementPlannerTest::createAddress).toList(),
-        2 * nodeCount);
+        shardCount);
   }
 
   private static NodeAddress createAddress(int index) {

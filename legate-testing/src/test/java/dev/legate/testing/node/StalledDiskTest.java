@@ -1,8 +1,8 @@
 package dev.legate.testing.node;
 
-import static org.awaitility.Awaitility.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -98,7 +98,11 @@ class StalledDiskTest {
       List<Future<Boolean>> clients =
           Stream.generate(() -> executor.submit(client)).limit(FLOOD_CLIENT_COUNT).toList();
       // A leader whose disk hung first would hand the shard to a follower that is about to hang.
-      await().atMost(TestCluster.TIMEOUT).until(() -> followers.stream().noneMatch(node -> cluster.disk(node).listAffectedPaths().isEmpty()));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() ->
+              followers.stream()
+                  .noneMatch(node -> cluster.disk(node).listAffectedPaths().isEmpty()));
       hangProjectLogs(leader);
       boolean refusedDuringStall = refusal.await(TestCluster.TIMEOUT.toSeconds(), SECONDS);
       refusal.countDown();
@@ -125,8 +129,19 @@ class StalledDiskTest {
   /** Only the leader names no better node for a push. */
   private TestNode findLeader() {
     String path = "/" + project.fullName() + ".git/info/refs?service=git-receive-pack";
-    return await().atMost(TestCluster.TIMEOUT)
-        .until(() -> site.nodes().stream().filter(node -> node.api(user).send(node.api(user).newRequest(path).build()).headers().firstValue("X-Legate-Nodes").isEmpty()).toList(), leaders -> leaders.size() == 1)
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                site.nodes().stream()
+                    .filter(node ->
+                        node.api(user)
+                            .send(node.api(user).newRequest(path).build())
+                            .headers()
+                            .firstValue("X-Legate-Nodes")
+                            .isEmpty())
+                    .toList(),
+            leaders -> leaders.size() == 1)
         .getFirst();
   }
 }

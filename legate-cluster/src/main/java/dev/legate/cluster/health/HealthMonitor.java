@@ -1,0 +1,161 @@
+package dev.legate.cluster.health;
+
+import com.google.common.base.Stopwatch;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.cluster.proto.NodeHealth;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pings the other nodes of the site, and compares this node with them. No safety rule relies on it.
+ */
+public final class HealthMonitor implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final Duration PING_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DISK_PROBE_INTERVAL = Duration.ofMillis(250);
+
+  /** In a larger site the peers take turns. */
+  private static final int MAX_PINGS_PER_INTERVAL = 4;
+
+  private final String self;
+  private final Supplier<List<NodeAddress>> nodes;
+  private final Function<String, CompletableFuture<NodeHealth>> ping;
+  private final DiskProbe disk;
+  private final WithdrawalPolicy policy;
+  private final List<PeriodicTask> tasks;
+  private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
+  private volatile Consumer<String> outageListener = _ -> {};
+  private volatile BooleanSupplier readiness = () -> false;
+  private volatile NodeHealth own = NodeHealth.getDefaultInstance();
+  private final Stopwatch sinceLastRound = Stopwatch.createUnstarted();
+  private long roundCount;
+
+  public HealthMonitor(
+      String self,
+      Path probeFile,
+      Supplier<List<NodeAddress>> nodes,
+      Function<String, CompletableFuture<NodeHealth>> ping) {
+    this.self = self;
+    this.nodes = nodes;
+    this.ping = ping;
+    disk = new DiskProbe(probeFile);
+    policy = new WithdrawalPolicy(self);
+    tasks =
+        List.of(
+            new PeriodicTask("peer-pings", PING_INTERVAL, this::runRound),
+            new PeriodicTask("disk-probe", DISK_PROBE_INTERVAL, disk::measureWrite));
+  }
+
+  /**
+   * Starts the measurements. Neither argument may block.
+   *
+   * @param readiness whether this node could serve requests
+   * @param outageListener takes the name of each peer that answers again after a long outage
+   */
+  public void start(BooleanSupplier readiness, Consumer<String> outageListener) {
+    this.readiness = readiness;
+    this.outageListener = outageListener;
+    tasks.forEach(PeriodicTask::start);
+  }
+
+  public NodeHealth getOwnHealth() {
+    return own;
+  }
+
+  /** Returns whether {@code node} is this node, or answers it directly. */
+  public boolean isConnected(String node) {
+    return findHealth(node).isPresent();
+  }
+
+  /** Returns whether {@code node} is connected and not withdrawn. */
+  public boolean isHealthy(String node) {
+    return findHealth(node).filter(health -> !health.getWithdrawn()).isPresent();
+  }
+
+  /** Returns a peer that reaches {@code node}, if this node does not. */
+  public Optional<String> findRelay(String node) {
+    return isConnected(node) || !links.containsKey(node)
+        ? Optional.empty()
+        : links.keySet().stream()
+            .filter(peer ->
+                findHealth(peer)
+                    .filter(health -> health.containsLinkLatencyMicros(node))
+                    .isPresent())
+            .max(Comparator.comparing(this::isHealthy));
+  }
+
+  /** Returns for how long neither this node nor a peer has reached {@code node}. */
+  public Duration getSilence(String node) {
+    return Optional.ofNullable(links.get(node)).map(PeerLink::getSilence).orElse(Duration.ZERO);
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(PeriodicTask::close);
+  }
+
+  private Optional<NodeHealth> findHealth(String node) {
+    return node.equals(self)
+        ? Optional.of(own)
+        : Optional.ofNullable(links.get(node)).flatMap(PeerLink::findReport);
+  }
+
+  private void runRound() {
+    List<String> peers =
+        nodes.get().stream().map(NodeAddress::name).filter(node -> !node.equals(self)).toList();
+    links.keySet().retainAll(peers);
+    updateOwnHealth(peers.size() + 1);
+    int turnCount = Math.ceilDiv(peers.size(), MAX_PINGS_PER_INTERVAL);
+    long turn = roundCount++;
+    for (String peer : peers) {
+      PeerLink link =
+          links.computeIfAbsent(
+              peer, _ -> new PeerLink(() -> ping.apply(peer), () -> outageListener.accept(peer)));
+      // A node that reaches nobody is probably the one that is cut off.
+      boolean silent =
+          !isConnected(peer) && findRelay(peer).isEmpty() && own.getLinkLatencyMicrosCount() > 0;
+      link.setSilence(silent ? link.getSilence().plus(PING_INTERVAL) : Duration.ZERO);
+      if (turn++ % turnCount == 0) {
+        link.sendPing();
+      }
+    }
+  }
+
+  private void updateOwnHealth(int nodeCount) {
+    NodeHealth.Builder health =
+        own.toBuilder()
+            .setReady(readiness.getAsBoolean())
+            .setDiskLatencyMicros(disk.computeLatencyMicros())
+            .clearLinkLatencyMicros();
+    Map<String, NodeHealth> reports = new HashMap<>();
+    links.forEach((peer, link) ->
+        link.findReport()
+            .ifPresent(report -> {
+              reports.put(peer, report);
+              health.putLinkLatencyMicros(peer, link.computeLatencyMicros());
+            }));
+    Optional<String> reason =
+        policy.evaluateHealth(health.build(), reports, nodeCount, sinceLastRound.elapsed());
+    sinceLastRound.reset().start();
+    if (reason.isPresent() != own.getWithdrawn()) {
+      reason.ifPresentOrElse(
+          found -> logger.warn("This node leaves its requests and shards to the others: {}", found),
+          () -> logger.info("This node takes requests and shards again"));
+    }
+    own = health.setWithdrawn(reason.isPresent()).build();
+  }
+}

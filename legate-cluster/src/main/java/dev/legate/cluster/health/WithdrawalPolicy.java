@@ -1,0 +1,92 @@
+package dev.legate.cluster.health;
+
+import com.google.common.collect.Maps;
+import dev.legate.cluster.proto.NodeHealth;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides whether a node is so much worse than its peers that it should leave the work to them. */
+final class WithdrawalPolicy {
+  /** How long a node stays withdrawn after its last bad measurement. */
+  static final Duration HOLD_TIME = Duration.ofSeconds(5);
+
+  private static final int BASELINE_FACTOR = 3;
+  private static final long MARGIN_MICROS = 8_000;
+
+  /** After a longer pause, the replicas need time to catch up. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
+
+  private final String self;
+  private Optional<String> reason = Optional.empty();
+  private Duration healthyTime = Duration.ZERO;
+
+  WithdrawalPolicy(String self) {
+    this.self = self;
+  }
+
+  /**
+   * Returns why this node is withdrawn, or empty if it is not.
+   *
+   * @param peers the peers that answer, by name
+   * @param nodeCount the size of the site
+   * @param elapsed the time since the previous call
+   */
+  Optional<String> evaluateHealth(
+      NodeHealth own, Map<String, NodeHealth> peers, int nodeCount, Duration elapsed) {
+    Optional<String> problem =
+        elapsed.compareTo(MAX_PAUSE) > 0
+            ? Optional.of("it was paused for " + elapsed)
+            : findSlowResource(own, peers.values());
+    healthyTime = problem.isPresent() ? Duration.ZERO : healthyTime.plus(elapsed);
+    reason = problem.or(() -> reason.filter(_ -> healthyTime.compareTo(HOLD_TIME) < 0));
+    // If too many nodes withdraw at once, those with the greater names return.
+    int servingCount =
+        Maps.filterEntries(
+                peers,
+                peer ->
+                    peer.getValue().getReady()
+                        && (!peer.getValue().getWithdrawn()
+                            || (own.getWithdrawn() && peer.getKey().compareTo(self) > 0)))
+            .size();
+    return reason.filter(_ -> servingCount > nodeCount / 2);
+  }
+
+  private Optional<String> findSlowResource(NodeHealth own, Collection<NodeHealth> peers) {
+    // A slow peer affects one link, whereas a slow network interface affects all.
+    long bestLinkMicros =
+        own.getLinkLatencyMicrosMap().values().stream().min(Long::compare).orElse(0L);
+    return compareLatency(
+            "disk",
+            own.getDiskLatencyMicros(),
+            peers.stream().map(NodeHealth::getDiskLatencyMicros))
+        .or(() ->
+            compareLatency(
+                "network",
+                bestLinkMicros,
+                peers.stream()
+                    .flatMap(peer ->
+                        Maps.filterKeys(peer.getLinkLatencyMicrosMap(), node -> !node.equals(self))
+                            .values()
+                            .stream())));
+  }
+
+  private Optional<String> compareLatency(
+      String resource, long ownMicros, Stream<Long> peerMicros) {
+    List<Long> sorted = peerMicros.filter(micros -> micros > 0).sorted().toList();
+    if (sorted.isEmpty()) {
+      return Optional.empty();
+    }
+    long baselineMicros = sorted.get(sorted.size() / 2);
+    long limitMicros =
+        (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros) / (reason.isPresent() ? 2 : 1);
+    return ownMicros > limitMicros
+        ? Optional.of(
+            "its %s latency is %.1f ms, and that of its peers %.1f ms"
+                .formatted(resource, ownMicros / 1e3, baselineMicros / 1e3))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.legate.cluster.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cluster.proto.NodeHealth;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WithdrawalPolicyTest {
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  private final WithdrawalPolicy policy = new WithdrawalPolicy("b");
+  private final NodeHealth.Builder first = createHealth("b", "c");
+  private final NodeHealth.Builder own = createHealth("a", "c");
+  private final NodeHealth.Builder last = createHealth("a", "b");
+
+  @Test
+  void withdrawsForSlowDiskOnlyIfPeersAreFaster() {
+    Stream.of(first, own, last).forEach(node -> node.setDiskLatencyMicros(50_000));
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+
+    Stream.of(first, last).forEach(node -> node.setDiskLatencyMicros(1_000));
+    assertThat(evaluateAfter(INTERVAL)).isTrue();
+  }
+
+  @Test
+  void withdrawsForSlowNetworkOnlyIfAllOwnLinksAreSlow() {
+    own.putLinkLatencyMicros("a", 20_000);
+    first.putLinkLatencyMicros("b", 20_000);
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+
+    own.putLinkLatencyMicros("c", 20_000);
+    last.putLinkLatencyMicros("b", 20_000);
+    assertThat(evaluateAfter(INTERVAL)).isTrue();
+  }
+
+  @Test
+  void returnsOnlyAfterHoldTimeWellBelowLimit() {
+    own.setDiskLatencyMicros(50_000);
+    assertThat(evaluateAfter(INTERVAL)).isTrue();
+
+    own.setDiskLatencyMicros(9_000);
+    assertThat(evaluateAfter(WithdrawalPolicy.HOLD_TIME)).isTrue();
+
+    own.setDiskLatencyMicros(1_000);
+    assertThat(evaluateAfter(WithdrawalPolicy.HOLD_TIME.minus(INTERVAL))).isTrue();
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+  }
+
+  @Test
+  void withdrawsAfterLongPause() {
+    assertThat(evaluateAfter(Duration.ofSeconds(30))).isTrue();
+  }
+
+  @Test
+  void keepsMajorityServing() {
+    own.setDiskLatencyMicros(50_000);
+    last.setReady(false);
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+
+    last.setReady(true).setWithdrawn(true);
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+
+    own.setWithdrawn(true);
+    assertThat(evaluateAfter(INTERVAL)).isTrue();
+
+    last.setWithdrawn(false);
+    first.setWithdrawn(true);
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+  }
+
+  private boolean evaluateAfter(Duration elapsed) {
+    own.setWithdrawn(
+        policy
+            .evaluateHealth(own.build(), Map.of("a", first.build(), "c", last.build()), 3, elapsed)
+            .isPresent());
+    return own.getWithdrawn();
+  }
+
+  private static NodeHealth.Builder createHealth(String firstPeer, String secondPeer) {
+    return NodeHealth.newBuilder()
+        .setReady(true)
+        .setDiskLatencyMicros(1_000)
+        .putLinkLatencyMicros(firstPeer, 500)
+        .putLinkLatencyMicros(secondPeer, 500);
+  }
+}
