@@ -30,7 +30,7 @@ changed on each side, in memory, three warm runs on a busy 32-core machine, in m
 Lines are still merged by JGit. `TreeMergerTest` compares verdicts and trees with `git merge-tree` on random edits, renames, deletions,
 mode changes and file/directory collisions. It failed on its second seed. The first guess, that JGit's formatter adds a final line
 ending, was wrong: a file that the review renamed stayed at its old path too. After that fix, 3,000 seeds agree
-(`-Dlegate.randomMergeCount=3000`).
+(`-Dlegate.randomMergeCount=3000`). That test was too weak; [exact-merges.md](exact-merges.md) has what replaced this merger.
 
 The same merge decides whether an approval survives a rebase. A patch ID is cheaper, but it ignores line numbers, so it would also keep
 an approval when a hunk moves to another part of the file with the same context.

@@ -804,6 +804,10 @@ paths:
               required: [comment_ids]
               properties:
                 comment_ids: {type: array, items: {type: integer}}
+                expected_bodies:
+                  description: The comments as the caller read them, by ID. An edited suggestion gets 409.
+                  type: object
+                  additionalProperties: {type: string}
                 message: {type: string}
       responses:
         "200":

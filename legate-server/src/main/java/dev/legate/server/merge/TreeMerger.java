@@ -25,12 +25,17 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   /** Returns the tree that merging the commit {@code head} into {@code target} gives. */
   ObjectId mergeCommits(ObjectId target, ObjectId head) throws IOException, MergeConflictException {
     Operation operation = new Operation(target);
-    ObjectId base =
-        operation
-            .findBase(target, head, 0)
-            .orElseThrow(() ->
-                new MergeConflictException(
-                    "the review and its target have no common history", List.of()));
+    ObjectId base;
+    // Histories with dozens of merge bases search the same commits again for each.
+    try (RevWalk history = new RevWalk(reader)) {
+      history.setRetainBody(false);
+      base =
+          operation
+              .findBase(history, target, head, 0)
+              .orElseThrow(() ->
+                  new MergeConflictException(
+                      "the review and its target have no common history", List.of()));
+    }
     return requireClean(
         operation.mergeTrees(base, target, head, 0), "the review conflicts with its target");
   }
@@ -88,22 +93,24 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     }
 
     /** Returns the merge base. Several are merged into a virtual one, oldest first, as Git does. */
-    Optional<ObjectId> findBase(ObjectId first, ObjectId second, int depth)
+    Optional<ObjectId> findBase(RevWalk history, ObjectId first, ObjectId second, int depth)
         throws IOException, MergeConflictException {
+      history.reset();
       ObjectId combined = null;
-      for (ObjectId base : RevisionRanges.listMergeBases(reader, first, second).reversed()) {
-        combined = combined == null ? base : combineBases(combined, base, depth + 1);
+      for (ObjectId base : RevisionRanges.listMergeBases(history, first, second).reversed()) {
+        combined = combined == null ? base : combineBases(history, combined, base, depth + 1);
       }
       return Optional.ofNullable(combined);
     }
 
     /** A conflict stays in the result, so it recurs unless both sides resolved it alike. */
-    private ObjectId combineBases(ObjectId first, ObjectId second, int depth)
+    private ObjectId combineBases(RevWalk history, ObjectId first, ObjectId second, int depth)
         throws IOException, MergeConflictException {
       if (++baseMergeCount > MAX_BASE_MERGE_COUNT) {
         throw createLimitError("it has more than %d merge bases".formatted(MAX_BASE_MERGE_COUNT));
       }
-      ObjectId base = findBase(first, second, depth).orElse(inserter.insert(new TreeFormatter()));
+      ObjectId base =
+          findBase(history, first, second, depth).orElse(inserter.insert(new TreeFormatter()));
       CommitBuilder commit = new CommitBuilder();
       commit.setTreeId(mergeTrees(base, first, second, depth).treeId());
       commit.setParentIds(first, second);

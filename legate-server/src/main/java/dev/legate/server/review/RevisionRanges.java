@@ -9,7 +9,6 @@ import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
@@ -137,8 +136,8 @@ public final class RevisionRanges {
       throws IOException {
     walk.setRevFilter(RevFilter.MERGE_BASE);
     walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
-    return removeAncestors(
-        walk.getObjectReader(), Lists.newArrayList(walk).stream().map(RevCommit::copy).toList());
+    // With equal or skewed commit times, JGit can return an ancestor of a merge base as another.
+    return IndependentCommits.removeAncestors(walk, Lists.newArrayList(walk));
   }
 
   private static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
@@ -162,20 +161,5 @@ public final class RevisionRanges {
       }
     }
     return revision.toBuilder().setTargetTipId(revision.getHeadId()).build();
-  }
-
-  /** With equal or skewed commit times, JGit can return an ancestor of a merge base as another. */
-  private static List<ObjectId> removeAncestors(ObjectReader reader, List<ObjectId> candidates)
-      throws IOException {
-    List<ObjectId> bases = new ArrayList<>(candidates);
-    for (ObjectId candidate : candidates) {
-      for (ObjectId other : candidates) {
-        if (!other.equals(candidate) && isAncestor(reader, candidate, other)) {
-          bases.remove(candidate);
-          break;
-        }
-      }
-    }
-    return bases;
   }
 }

@@ -2,10 +2,15 @@ package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.server.ScratchRepository;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
@@ -13,6 +18,8 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.lib.TreeFormatter;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +41,29 @@ class RevisionRangesTest {
         ObjectId target = insertCommit(inserter, 201, base, root);
 
         assertThat(RevisionRanges.listMergeBases(reader, head, target)).containsExactly(base);
+      }
+    }
+  }
+
+  @Test
+  void independentCommitsAreGitsWhateverTheCommitTimes(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    try (ScratchRepository repository = new ScratchRepository(directory);
+        RevWalk walk = new RevWalk(repository.reader())) {
+      List<RevCommit> commits = new ArrayList<>();
+      for (int index = 0; index < 150; index++) {
+        Collections.shuffle(commits, random);
+        ObjectId[] parents = commits.stream().limit(random.nextInt(4)).toArray(ObjectId[]::new);
+        commits.add(
+            walk.parseCommit(
+                insertCommit(repository.inserter(), random.nextInt(1 << 20), parents)));
+        List<RevCommit> candidates = commits.stream().limit(6).toList();
+        String names = String.join(" ", candidates.stream().map(ObjectId::name).toList());
+
+        assertThat(IndependentCommits.removeAncestors(walk, candidates))
+            .map(ObjectId::name)
+            .containsExactlyInAnyOrderElementsOf(
+                repository.runScript("git merge-base --independent " + names, "").lines().toList());
       }
     }
   }
