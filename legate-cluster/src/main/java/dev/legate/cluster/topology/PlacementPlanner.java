@@ -89,19 +89,28 @@ public final class PlacementPlanner {
     PlacementPlanner planner = new PlacementPlanner(topology, isReachable, isLost);
     planner.plan.getShardsBuilderList().forEach(planner::restoreReplicaCount);
     // Optional work waits while any node is down, which would otherwise skew it.
-    if (planner.destinations.equals(planner.stayingNodes) && !topology.hasMove()) {
-      loads.ifPresent(planner::balanceSite);
+    if (planner.destinations.equals(planner.stayingNodes)) {
+      planner.balanceSite(loads);
     }
     planner.dropEmptiedNodes();
     return planner.plan.build();
   }
 
-  /** Splits come first, so that no project is copied to new nodes twice. */
-  private void balanceSite(ProjectLoads loads) {
+  /** Shards move before they split, because that relieves busy nodes sooner. */
+  private void balanceSite(Optional<ProjectLoads> loads) {
     // A new shard has no load yet.
     if (plan.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {
       return;
     }
+    if (plan.hasMove()) {
+      rebalanceShards();
+    } else if (loads.isPresent()) {
+      rebalanceShards();
+      splitOrAddShards(loads.get());
+    }
+  }
+
+  private void splitOrAddShards(ProjectLoads loads) {
     int usualCount =
         Math.clamp(
             (long) stayingNodes.size() * plan.getShardsPerThreeNodes() / REPLICA_COUNT,
@@ -113,7 +122,6 @@ public final class PlacementPlanner {
             : Optional.empty();
     if (split.isEmpty()) {
       addShards(usualCount);
-      rebalanceShards();
       return;
     }
     ShardPlacement source = plan.getShards(split.get().getSource());
@@ -159,13 +167,13 @@ public final class PlacementPlanner {
   }
 
   private void rebalanceShards() {
-    // A new shard has no weight yet.
-    if (plan.getShardsList().stream().noneMatch(ShardPlacement::getCreating)) {
-      plan.getShardsBuilderList().stream()
-          .skip(1)
-          .sorted(Comparator.comparing(ShardWeights::getWeight, Comparator.reverseOrder()))
-          .forEach(this::rebalanceShard);
-    }
+    plan.getShardsBuilderList().stream()
+        .skip(1)
+        .filter(shard ->
+            shard.getId() != plan.getMove().getSource()
+                && shard.getId() != plan.getMove().getTarget())
+        .sorted(Comparator.comparing(ShardWeights::getWeight, Comparator.reverseOrder()))
+        .forEach(this::rebalanceShard);
   }
 
   /** Ignores lighter shards, which later fill the gaps that the heavier ones leave. */
