@@ -95,7 +95,7 @@ public final class DelegationView {
 
   private static List<String> listNewBranches(CommandOrBuilder command) {
     return command.getPush().getUpdatesList().stream()
-        .filter(update -> update.getOldId().isEmpty())
+        .filter(update -> update.getOldId().isEmpty() && !update.getNewId().isEmpty())
         .map(RefUpdate::getName)
         .filter(RefNames::isBranch)
         .toList();

@@ -53,6 +53,10 @@ final class OvertakingCheck {
     if (!tryOvertake(overtaking, caller, callee, command)) {
       return;
     }
+    // A node would wait for the claim, which has its own call, instead of evaluating the command.
+    if (overtaking.delegation().blocksCommand(callee, command)) {
+      return;
+    }
     // Number blocks arrive only in their stream, and any free number is a right one.
     boolean sameNumbers =
         callee
