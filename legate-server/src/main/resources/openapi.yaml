@@ -539,6 +539,70 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Lease"}
         default: {$ref: "#/components/responses/Error"}
+  /user/push-redirect:
+    get:
+      operationId: getUserPushRedirect
+      summary: Show whether this site redirects the caller's pushes
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: object, properties: {enabled: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: enableUserPushRedirect
+      summary: Make this site redirect the caller's pushes
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: disableUserPushRedirect
+      summary: Stop redirecting the caller's pushes
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /orgs/{org}/push-redirect:
+    parameters:
+      - $ref: "#/components/parameters/org"
+    get:
+      operationId: getOrganizationPushRedirect
+      summary: Show whether this site redirects pushes to an organization that the caller owns
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: object, properties: {enabled: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: enableOrganizationPushRedirect
+      summary: Make this site redirect pushes to an organization that the caller owns
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: disableOrganizationPushRedirect
+      summary: Stop redirecting pushes to an organization that the caller owns
+      tags: [Leases]
+      x-access: authenticated
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
   /orgs/{org}/lease-defaults:
     parameters:
       - $ref: "#/components/parameters/org"
@@ -1465,6 +1529,7 @@ components:
         epoch: {type: integer}
         since: {type: [string, "null"], format: date-time}
         pinnedTo: {type: [string, "null"]}
+        returnsTo: {type: [string, "null"], description: The home site of a scope that is on loan}
         reason: {type: string}
         writesHere: {enum: [local, forwarded, refused]}
     LeaseDefault:

@@ -2,6 +2,7 @@
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import dev.legate.core.proto.Project
 @import dev.legate.core.proto.Review
+@import dev.legate.server.auth.Permission
 @import dev.legate.server.web.code.BranchPages.RefRow
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Slice
@@ -44,6 +45,18 @@
         @endfor
         @if(!tags && !isDefault && ref.reviews().isEmpty())
           <a class="button small" href="${Urls.toComparison(project, project.getDefaultBranch(), ref.name())}">Compare</a>
+        @endif
+        @if(!tags && !isDefault && !ref.isProtected() && page.access().has(Permission.WRITE))
+          <details class="menu">
+            <summary class="button small">Rename</summary>
+            <div class="menu-panel form">
+              @template.ui.form(page = page, action = page.projectUrl() + "/branches/rename", layout = "row", content = @`
+                <input type="hidden" name="branch" value="${ref.name()}">
+                <input class="grow" name="new_name" value="${ref.name()}" aria-label="New name of ${ref.name()}" required>
+                <button class="button primary">Rename branch</button>
+              `)
+            </div>
+          </details>
         @endif
         <span class="badge warning" title="Its owner is unreachable." data-if-unreachable="${ref.owner()}" hidden="${page.isReachable(ref.owner())}">read-only now</span>
         <span class="site" title="The site that owns this ref">${ref.owner()}</span>

@@ -1,5 +1,6 @@
 package dev.legate.core.lease;
 
+import java.util.TreeSet;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
@@ -77,6 +78,19 @@ public final class DelegationView {
                 .filter(DelegationView::isInEffect)
                 .filter(delegation -> project.leases().findRow(delegation.getScope()).isEmpty()))
         .toList();
+  }
+
+  /** Returns the sites that must take part in the creation of {@code branch}. */
+  public Set<String> listRequiredSites(ProjectView project, String branch) {
+    Set<String> sites = new TreeSet<>();
+    if (findUnclaimed(project, branch).isEmpty()) {
+      sites.add(project.leases().getOwner(branch));
+    }
+    project.leases().listRowsBelow(branch).forEach(row -> sites.add(row.getSite()));
+    for (Delegation delegation : listUnclaimedForBranch(project, branch)) {
+      sites.add(delegation.hasTransfer() ? project.state().getPrimary() : delegation.getSite());
+    }
+    return sites;
   }
 
   /** Returns the delegation that decides {@code name}, unless a row of the project does. */

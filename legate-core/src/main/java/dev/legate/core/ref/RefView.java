@@ -1,5 +1,6 @@
 package dev.legate.core.ref;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
@@ -30,6 +31,18 @@ public final class RefView {
 
   public RefView(Tables tables) {
     this.tables = tables;
+  }
+
+  /** Returns the login of the user who last created the ref, if the ref exists. */
+  public Optional<String> findCreator(String name) {
+    AtomicReference<String> login = new AtomicReference<>();
+    scanHistoryBackward(
+        name,
+        entry -> {
+          login.set(entry.getUser());
+          return !entry.getOldId().isEmpty();
+        });
+    return find(name).map(_ -> login.get());
   }
 
   /** Returns the existing ref with this name, which may be a review ref. */

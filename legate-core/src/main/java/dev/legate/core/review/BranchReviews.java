@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.ArrayList;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CreateReview;
@@ -70,6 +72,28 @@ final class BranchReviews {
       ReviewWriter writer =
           ReviewWriter.create(context, defaults, edit, Revision.newBuilder().setHeadId(headId));
       AutoMerges.enableIfRequested(context, writer.commit().getNumber(), upload);
+    }
+  }
+
+  /** Moves the open reviews from and to a branch. Their revisions and votes stay as they are. */
+  static void renameBranch(CommandContext context, String oldName, String newName) {
+    ReviewView view = new ReviewView(context.view());
+    List<Review> reviews = new ArrayList<>(view.listOpenBySource(oldName));
+    reviews.forEach(ReviewLoans::requireNoLoan);
+    reviews.addAll(view.listOpenByTarget(oldName));
+    List<String> foreignScopes =
+        reviews.stream()
+            .filter(review -> !view.getOwner(review).equals(context.site()))
+            .map(review -> Scopes.ofReview(review.getNumber()))
+            .toList();
+    if (!foreignScopes.isEmpty()) {
+      throw RefusedException.forRequiredLeases(
+          foreignScopes, "another site owns %s, which targets %s".formatted(foreignScopes.getFirst(), oldName));
+    }
+    for (Review review : reviews) {
+      ReviewWriter writer = ReviewWriter.open(context, review);
+      writer.renameBranch(oldName, newName);
+      writer.commit();
     }
   }
 

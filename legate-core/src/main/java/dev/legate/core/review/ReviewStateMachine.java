@@ -71,7 +71,9 @@ public final class ReviewStateMachine {
   /** Runs after a push has created, updated or deleted a branch, while this site still owns it. */
   public static void handleBranchUpdate(CommandContext context, RefUpdate update) {
     String branch = RefNames.shortenBranch(update.getName());
-    if (update.getNewId().isEmpty()) {
+    if (!update.getRenamedTo().isEmpty()) {
+ BranchReviews.renameBranch(context, branch, RefNames.shortenBranch(update.getRenamedTo()));
+ } else if (update.getNewId().isEmpty()) {
       BranchReviews.closeAll(context, branch);
     } else {
       BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());

@@ -115,6 +115,15 @@ final class ReviewWriter {
     review.setLoan(loan);
   }
 
+  void renameBranch(String oldName, String newName) {
+    if (review.getTargetBranch().equals(oldName)) {
+      review.setTargetBranch(newName);
+    } else {
+      review.setSourceBranch(newName);
+    }
+    addEvent(Kind.BRANCH_RENAMED, oldName);
+  }
+
   void clearLoan() {
     review.clearLoan();
   }

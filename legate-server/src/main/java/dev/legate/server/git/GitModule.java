@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.server.auth.Catalog;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.DefaultBranches;
@@ -11,28 +12,28 @@ import io.micrometer.core.instrument.MeterRegistry;
 
 /** Wires pushes and fetches, which share their ref listings. */
 public final class GitModule {
-  private final PushService pushes;
+  private final RedirectSettings redirectSettings;
+ private final PushService pushes;
   private final FetchService fetches;
 
   public GitModule(
       GitConfig config,
       SiteCluster cluster,
       Federation federation,
-      ReviewUploads uploads,
+      Catalog catalog, ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
       Admission admission,
       MeterRegistry meters) {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
-    pushes =
-        new PushService(
+    redirectSettings = new RedirectSettings(catalog);
+ pushes = new PushService(
             cluster,
             federation,
             uploads,
             rescueNotices,
-            defaultBranches,
-            listings,
+            defaultBranches, new PushRedirector(cluster, federation, redirectSettings), listings,
             admission,
             meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
@@ -47,6 +48,7 @@ public final class GitModule {
   }
 
   public void registerRoutes(Routes routes) {
-    new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
+    redirectSettings.registerRoutes(routes);
+ new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.util.stream.Stream;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
@@ -45,17 +46,17 @@ record PushAlternatives(
       return List.of();
     }
     String newBranch = selectSiteBranch(branch, update);
-    return List.of(
-        (isCreation
+    List<String> lines = List.of((isCreation
                 ? "The name %s cannot be reserved while the link to %s is down."
                 : "The branch %s cannot be updated while the link to %s is down.")
             .formatted(branch, refusal.getOwner()),
         "To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site),
         INDENT + commands.formatRenameAndPush(branch, newBranch));
+ return isCreation && !view.isProtected(update.getName()) ? Stream.concat(lines.stream(), Stream.of("Or repeat your push with -o redirect, which keeps the local name.")).toList() : lines;
   }
 
   /** Returns the same name on each try, unless that name holds other work. */
-  private String selectSiteBranch(String branch, RefUpdate update) {
+  String selectSiteBranch(String branch, RefUpdate update) {
     String candidate = site + "/" + branch;
     for (int number = 2; !isAvailable(RefNames.BRANCH_PREFIX + candidate, update); number++) {
       candidate = "%s/%s-%d".formatted(site, branch.replace('/', '-'), number);
@@ -73,11 +74,14 @@ record PushAlternatives(
         view.refs().listHistorySince(refName, ref.get().getUpdatedAtMillis()).stream()
             .map(RefHistoryEntry::getUser)
             .anyMatch(push.access().principal().login()::equals);
-    try (ObjectReader reader = readers.get()) {
-      return isOwn
-          && RevisionRanges.isAncestor(
+    return isOwn && isFastForward(ref.get(), update);
+ }
+
+ boolean isFastForward(RefState ref, RefUpdate update) {
+ try (ObjectReader reader = readers.get()) {
+ return RevisionRanges.isAncestor(
               reader,
-              ObjectId.fromString(ref.get().getObjectId()),
+              ObjectId.fromString(ref.getObjectId()),
               ObjectId.fromString(update.getNewId()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

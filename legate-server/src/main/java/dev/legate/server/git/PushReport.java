@@ -1,5 +1,7 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.BiMap;
 import static dev.legate.server.git.PacketLines.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,7 +24,8 @@ final class PushReport {
   private final PushRequest request;
 
   private final Map<String, String> rejectionsByName = new HashMap<>();
-  private final Set<List<String>> paragraphs = new LinkedHashSet<>();
+  private final BiMap<String, String> requestedNamesByActualName = HashBiMap.create();
+ private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
   PushReport(PushRequest request) {
     this.request = request;
@@ -33,11 +36,24 @@ final class PushReport {
   }
 
   void accept(String refName) {
-    rejectionsByName.remove(refName);
+    String requestedName = getRequestedName(refName);
+    rejectionsByName.remove(requestedName);
+    if (!requestedName.equals(refName)) {
+      addParagraph(PushMessages.describeRedirect(requestedName, refName));
+    }
   }
 
   void reject(String refName, String reason) {
-    rejectionsByName.put(refName, reason);
+    rejectionsByName.put(getRequestedName(refName), reason);
+  }
+
+  /** Returns false if another ref of the push already resolves to {@code actualName}. */
+  boolean tryAddRedirect(String requestedName, String actualName) {
+    boolean isFree = !rejectionsByName.containsKey(actualName) && requestedNamesByActualName.getOrDefault(actualName, requestedName).equals(requestedName);
+    if (isFree) {
+      requestedNamesByActualName.forcePut(actualName, requestedName);
+    }
+    return isFree;
   }
 
   void rejectAll(String reason) {
@@ -103,11 +119,19 @@ final class PushReport {
       String reason = rejectionsByName.get(command.name());
       packets.writeString(
           reason == null ? "ok " + name + "\n" : "ng " + name + " " + sanitize(reason) + "\n");
+      String actualName = requestedNamesByActualName.inverse().get(command.name());
+      if (reason == null && actualName != null) {
+        packets.writeString("option refname " + actualName + "\n");
+      }
     }
     packets.end();
   }
 
-  private static OutputStream openBand(int channel, OutputStream output) {
+  String getRequestedName(String refName) {
+ return requestedNamesByActualName.getOrDefault(refName, refName);
+ }
+
+ private static OutputStream openBand(int channel, OutputStream output) {
     return new SideBandOutputStream(channel, SideBandOutputStream.SMALL_BUF, output);
   }
 }

@@ -51,7 +51,8 @@ public final class PushService {
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
-  private final RefListingCache listings;
+  private final PushRedirector redirector;
+ private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final Admission admission;
   private final Timer acceptedPushes;
@@ -63,7 +64,7 @@ public final class PushService {
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
-      RefListingCache listings,
+      PushRedirector redirector, RefListingCache listings,
       Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
@@ -71,7 +72,8 @@ public final class PushService {
     this.uploads = uploads;
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
-    this.listings = listings;
+    this.redirector = redirector;
+ this.listings = listings;
     this.admission = admission;
     acceptedPushes = createTimer(meters, "accepted");
     rejectedPushes = createTimer(meters, "rejected");
@@ -187,7 +189,8 @@ public final class PushService {
       try (ObjectReader reader = readers.get()) {
         updates = new UpdateChecker(push, project.view(), uploads).checkAll(reader);
       }
-      if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
+      updates = redirector.resolveNames(push, project.view(), readers, updates);
+ if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
         return;
       }
       Command.Builder template = push.access().newCommand(push.origin().requestId());

@@ -1,5 +1,6 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.proto.ReviewEvent;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -96,7 +97,9 @@ final class Contributions {
 
   private static List<Upload> listRevisionUploads(
       ReviewView reviews, Review review, ReviewUser user) {
-    if (Reviews.followsBranch(review)) {
+    // The history of a renamed branch starts at the renaming.
+    if (Reviews.followsBranch(review)
+        && reviews.listEvents(review.getNumber()).stream().noneMatch(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)) {
       return List.of();
     }
     List<Revision> revisions = reviews.listRevisions(review.getNumber());

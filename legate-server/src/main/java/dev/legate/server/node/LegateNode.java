@@ -121,7 +121,7 @@ public final class LegateNode implements AutoCloseable {
             config.git(),
             cluster,
             federation,
-            reviews.services().uploads(),
+            catalog.catalog(), reviews.services().uploads(),
             rescueNotices,
             catalog.defaultBranches(),
             admission,

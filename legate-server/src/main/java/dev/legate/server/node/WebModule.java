@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.repository.BranchService;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.AuditLog;
@@ -103,7 +104,7 @@ final class WebModule implements AutoCloseable {
     BrowseService browse = new BrowseService();
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
-    new BranchPages(pages).registerRoutes(routes);
+    new BranchPages(new BranchService(cluster, federation), pages).registerRoutes(routes);
   }
 
   private void registerReviewPages(Routes routes, ReviewModule reviews) {

@@ -1,5 +1,8 @@
 package dev.legate.server.repository;
 
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.auth.Permission;
+import dev.legate.core.ref.Redirects;
 import static dev.legate.server.repository.RepositoryRequest.ADMIN;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** REST routes for branches and their protection. In a protection route, a name is a pattern. */
 final class BranchRoutes {
   private final ProtectionService protection;
+ private final BranchService branches;
+
+ private record RenameBody(@Nullable String newName) {}
 
   record StatusCheck(String context, @Nullable Long appId, List<String> reporters) {
     StatusCheck {
@@ -97,7 +103,8 @@ final class BranchRoutes {
     }
   }
 
-  BranchRoutes(ProtectionService protection) {
+  BranchRoutes(ProtectionService protection, BranchService branches) {
+ this.branches = branches;
     this.protection = protection;
   }
 
@@ -108,7 +115,8 @@ final class BranchRoutes {
         branch,
         READ,
         opener.wrap(request -> getBranch(request, request.context().pathParam("branch"))));
-    routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
+    routes.post(branch + "/rename", AccessRule.project(Permission.WRITE), opener.wrap(this::renameBranch));
+ routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
     routes.put(branch + "/protection", ADMIN, this::putProtection);
     routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
     routes.get("/api/legate/v1/repos/{owner}/{repo}/protection-rules", READ, this::listRules);
@@ -126,12 +134,18 @@ final class BranchRoutes {
   }
 
   private static void getBranch(RepositoryRequest request, String name) throws IOException {
-    RefState ref =
+ Redirects.requireNotRedirected(request.view(), request.context().access().principal().id(), RefNames.BRANCH_PREFIX + name);
+ RefState ref =
         request
             .view()
             .refs()
             .find(RefNames.BRANCH_PREFIX + name)
             .orElseThrow(() -> HttpError.notFound("Branch not found"));
+    request.context().respond(renderBranchWithCommit(request, ref));
+  }
+
+  private static ObjectNode renderBranchWithCommit(RepositoryRequest request, RefState ref) throws IOException {
+    String name = RefNames.shortenBranch(ref.getName());
     ObjectNode json = renderBranch(request, ref);
     json.set(
         "commit",
@@ -139,7 +153,14 @@ final class BranchRoutes {
     json.putObject("_links")
         .put("self", getBranchUrl(request.context(), name))
         .put("html", request.getHtmlUrl() + "/tree/" + CommitJson.escapePath(name));
-    request.context().respond(json);
+    return json;
+  }
+
+  private void renameBranch(RepositoryRequest request) throws IOException {
+    RequestContext context = request.context();
+    String newName = requireNonNullElse(context.readBody(RenameBody.class).newName(), "");
+    RefState ref = branches.renameBranch(context.access(), context.pathParam("branch"), newName, context.requestId());
+    context.respond(201, renderBranchWithCommit(request, ref));
   }
 
   private static void getProtection(RepositoryRequest request) throws IOException {

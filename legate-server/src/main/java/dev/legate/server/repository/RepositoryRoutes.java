@@ -19,7 +19,7 @@ public final class RepositoryRoutes {
       DiffService diffs) {
     RepositoryRequest.Opener opener = new RepositoryRequest.Opener(cluster, new BrowseService());
     RefWriter writer = new RefWriter(federation);
-    new BranchRoutes(protection).register(routes, opener);
+    new BranchRoutes(protection, new BranchService(cluster, federation)).register(routes, opener);
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);
     ContentRoutes.register(routes, opener);

@@ -1,5 +1,7 @@
 package dev.legate.server.review;
 
+import dev.legate.core.ref.Redirects;
+import dev.legate.core.ref.RefNames;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attention;
@@ -46,7 +48,8 @@ public final class ReviewService {
               if (earlier.isPresent()) {
                 return earlier.get();
               }
-              UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
+              Redirects.requireNotRedirected(snapshot.project(), access.principal().id(), RefNames.BRANCH_PREFIX + sourceBranch);
+ UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
               ReviewEdit.Builder defaults = ReviewEdit.newBuilder().setTargetBranch(targetBranch);
               if (!properties.hasTitle()) {
                 defaults.setTitle(tip.getSubject()).setDescription(tip.getBody());

@@ -1,0 +1,125 @@
+package dev.legate.server.git;
+
+import java.util.ArrayList;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.lease.DelegationView;
+import dev.legate.federation.Federation;
+import java.util.List;
+import dev.legate.core.proto.LocalWrite;
+import org.eclipse.jgit.lib.ObjectReader;
+import java.util.Optional;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ref.Redirects;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.RefusedException;
+import dev.legate.cluster.SiteCluster;
+import java.util.function.Supplier;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+/** Saves a new branch under the site's own prefix if its name needs an unreachable site. */
+record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettings settings) {
+  private static final String OPTION = "redirect";
+  private static final String DISMISS_OPTION = "redirect.dismiss";
+
+  /** Returns the updates under their actual names, and rejects the others in the push's report. */
+  List<RefUpdate> resolveNames(IncomingPush push, ProjectView staleView, Supplier<ObjectReader> readers, List<RefUpdate> updates) {
+    long userId = push.access().principal().id();
+    if (updates.stream().noneMatch(update -> Redirects.find(staleView, userId, update.getName()).isPresent() || startsRedirect(push, staleView, update))) {
+      return updates;
+    }
+    try (ProjectHandle project = cluster.read(staleView.projectId())) {
+      LocalWrite.Builder changes = LocalWrite.newBuilder();
+      List<RefUpdate> resolved = new ArrayList<>();
+      for (RefUpdate update : updates) {
+        try {
+          resolved.add(resolveName(new PushAlternatives(push, project.view(), readers, federation.site()), update, changes));
+        } catch (RefusedException e) {
+          push.report().reject(update.getName(), e.getRefusal().getMessage());
+        }
+      }
+      saveChanges(push, changes);
+      return resolved;
+    }
+  }
+
+  private RefUpdate resolveName(PushAlternatives alternatives, RefUpdate update, LocalWrite.Builder changes) {
+    IncomingPush push = alternatives.push();
+    ProjectView view = alternatives.view();
+    long userId = push.access().principal().id();
+    String name = update.getName();
+    Optional<RefState> actual = Redirects.find(view, userId, name);
+    if (actual.isPresent()) {
+      if (push.request().options().contains(DISMISS_OPTION)) {
+        changes.addMutations(Redirects.toMutation(userId, name, Optional.empty()));
+        return update;
+      }
+      requireNoOtherUsersBranch(push, view, name, actual.get());
+      if (isCreation(update) && !actual.get().getObjectId().isEmpty() && !view.isProtected(name)) {
+        return redirectUpdate(alternatives, update, actual.get());
+      }
+    }
+    if (!startsRedirect(push, view, update)) {
+      return update;
+    }
+    String actualName = RefNames.BRANCH_PREFIX + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
+    RefUpdate redirected = redirectUpdate(alternatives, update, view.refs().getState(actualName));
+    changes.addMutations(Redirects.toMutation(userId, name, Optional.of(actualName)));
+    return redirected;
+  }
+
+  private boolean startsRedirect(IncomingPush push, ProjectView view, RefUpdate update) {
+    return isCreation(update)
+        && !federation.sites().stream().allMatch(federation::isConnected)
+        && canReportRedirect(push)
+        && view.refs().find(update.getName()).isEmpty()
+        && !view.isProtected(update.getName())
+        && !new DelegationView(cluster.catalog().tables()).listRequiredSites(view, update.getName()).stream().allMatch(federation::isConnected)
+        && (push.request().options().contains(OPTION) || settings.isEnabled(push.access()));
+  }
+
+  /** Git takes the push for a creation, so it neither checks nor signals that it is forced. */
+  private static RefUpdate redirectUpdate(PushAlternatives alternatives, RefUpdate update, RefState actual) {
+    IncomingPush push = alternatives.push();
+    String description = Redirects.describe(update.getName(), actual);
+    boolean exists = !actual.getObjectId().isEmpty();
+    if (!canReportRedirect(push) || (exists && !alternatives.isFastForward(actual, update))) {
+      throw new RefusedException(Code.CONFLICT, description + "; push to that name, because only a fast-forward from Git 2.29 or later is redirected");
+    }
+    if (!push.report().tryAddRedirect(update.getName(), actual.getName())) {
+      throw new RefusedException(Code.INVALID, "two refs of this push resolve to " + actual.getName());
+    }
+    return update.toBuilder().setName(actual.getName()).setOldId(actual.getObjectId()).setFastForward(exists).build();
+  }
+
+  /** Otherwise a habitual force push would overwrite a colleague's branch. */
+  private static void requireNoOtherUsersBranch(IncomingPush push, ProjectView view, String name, RefState actual) {
+    Optional<String> creator = view.refs().findCreator(name).filter(login -> !login.equals(push.access().principal().login()));
+    if (creator.isPresent()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s, and this one was created by %s; push to that name, or add -o %s to change theirs".formatted(Redirects.describe(name, actual), creator.get(), DISMISS_OPTION));
+    }
+  }
+
+  private void saveChanges(IncomingPush push, LocalWrite.Builder changes) {
+    try {
+      if (changes.getMutationsCount() > 0) {
+        requireAccepted(federation.execute(push.access().newCommand("").setLocalWrite(changes).build()));
+      }
+    } catch (OutcomeUnknownException e) {
+      throw new RefusedException(Code.UNAVAILABLE, "the redirect was not saved in time; try again");
+    }
+  }
+
+  private static boolean canReportRedirect(IncomingPush push) {
+    return push.request().capabilities().contains(PushClient.REPORT_STATUS_V2);
+  }
+
+  private static boolean isCreation(RefUpdate update) {
+    return RefNames.isBranch(update.getName()) && update.getOldId().isEmpty() && !update.getNewId().isEmpty();
+  }
+}
