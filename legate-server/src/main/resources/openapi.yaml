@@ -1068,7 +1068,10 @@ paths:
                 body: {type: string}
                 event: {$ref: "#/components/schemas/Verdict"}
                 commit_id: {type: string}
+                queue: {type: boolean, description: Queue a vote whose review is at a disconnected site}
       responses:
+        "202":
+          description: The vote is queued
         "200":
           description: OK
           content:

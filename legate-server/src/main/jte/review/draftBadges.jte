@@ -9,6 +9,6 @@
     <span class="badge warning">${formatCount(draft.getCommentsCount(), "draft")}</span>
   @endif
   @if(draft.getVerdict() != Verdict.NO_VERDICT)
-    <span class="badge warning">unsent vote</span>
+    <span class="badge warning">${draft.hasQueuedVote() ? "queued vote" : "unsent vote"}</span>
   @endif
 </span>

@@ -147,8 +147,7 @@ public final class ReviewCommand {
       description = "Approve a review, and publish your draft comments on it.")
   void approveReview(
       @Mixin ClientOptions options, @Mixin ProjectOptions project, @Mixin VoteOptions vote) {
-    options.printResult(
-        publishVote(options, project, vote, "APPROVE"), "Approved review #" + vote.number);
+    publishVote(options, project, vote, "APPROVE", "Approved");
   }
 
   @Command(
@@ -156,9 +155,7 @@ public final class ReviewCommand {
       description = "Block a review until you approve it, and publish your draft comments on it.")
   void requestChanges(
       @Mixin ClientOptions options, @Mixin ProjectOptions project, @Mixin VoteOptions vote) {
-    options.printResult(
-        publishVote(options, project, vote, "REQUEST_CHANGES"),
-        "Requested changes on review #" + vote.number);
+    publishVote(options, project, vote, "REQUEST_CHANGES", "Requested changes on");
   }
 
   @Command(name = "close", description = "Close a review without merging it.")
@@ -181,14 +178,19 @@ public final class ReviewCommand {
         "Reopened review #" + number);
   }
 
-  private static JsonNode publishVote(
-      ClientOptions options, ProjectOptions project, VoteOptions vote, String event) {
+  private static void publishVote(
+      ClientOptions options, ProjectOptions project, VoteOptions vote, String event, String action) {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()
             .put("event", event)
             .put("body", vote.message)
-            .put("commit_id", vote.commitId);
-    return options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);
+            .put("commit_id", vote.commitId).put("queue", true);
+    JsonNode result = options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);
+    options.printResult(
+        result,
+        result.path("queued").asBoolean()
+            ? "Queued your vote on review #%d until its site is reachable".formatted(vote.number)
+            : "%s review #%d".formatted(action, vote.number));
   }
 }

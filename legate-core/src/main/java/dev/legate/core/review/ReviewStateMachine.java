@@ -126,7 +126,7 @@ public final class ReviewStateMachine {
   private static void setAttention(CommandContext context, Review review, Attention entry) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     if (entry.getRequired()) {
-      attention.add(entry.getUser(), context.actor().getLogin() + " asked for your attention");
+      attention.add(entry.getUser(), entry.getReason().isEmpty() ? context.actor().getLogin() + " asked for your attention" : entry.getReason());
     } else {
       attention.remove(entry.getUser());
     }

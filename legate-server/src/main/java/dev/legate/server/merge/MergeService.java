@@ -1,5 +1,6 @@
 package dev.legate.server.merge;
 
+import dev.legate.server.review.VoteQueue;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -42,7 +43,8 @@ public final class MergeService {
   private final Federation federation;
   private final MergeChecker checker;
   private final MergeExecutor executor;
-  private final MeterRegistry meters;
+  private final VoteQueue voteQueue;
+ private final MeterRegistry meters;
 
   /**
    * The outcome of merging a stack.
@@ -58,13 +60,14 @@ public final class MergeService {
       ReviewStore store,
       Federation federation,
       MergeChecker checker,
-      MergeExecutor executor,
+      MergeExecutor executor, VoteQueue voteQueue,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.executor = executor;
-    this.meters = meters;
+    this.voteQueue = voteQueue;
+ this.meters = meters;
   }
 
   /**
@@ -181,7 +184,8 @@ public final class MergeService {
     long projectId = project.getId();
     Timer.Sample sample = Timer.start(meters);
     String outcome = "failed";
-    try {
+ try {
+ voteQueue.sendVotes(projectId, request.getNumber());
       store
           .read(projectId, snapshot -> planMerge(snapshot, project, request))
           .ifPresent(plan -> sendRequest(projectId, plan));

@@ -1,5 +1,7 @@
 package dev.legate.server.node;
 
+import dev.legate.server.review.VoteQueue;
+import dev.legate.server.review.VoteQueueWorker;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
@@ -37,7 +39,8 @@ public final class ReviewModule implements AutoCloseable {
   private final MergeChecker mergeChecker;
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
-  private final SearchIndexer indexer;
+  private final VoteQueueWorker voteQueueWorker;
+ private final SearchIndexer indexer;
   private final ReviewSearch search;
   private final PullRenderers renderers;
   private final GraphServices graphServices;
@@ -53,12 +56,14 @@ public final class ReviewModule implements AutoCloseable {
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
-    services = ReviewServices.create(store, federation, users, diffs);
+    VoteQueue voteQueue = new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
+ voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, meters);
+ services = ReviewServices.create(store, federation, users, diffs, voteQueue);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
         new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker);
     executor.registerHandler();
-    merges = new MergeService(store, federation, mergeChecker, executor, meters);
+    merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, meters);
     autoMergeWorker =
         new AutoMergeWorker(
             cluster,
@@ -122,12 +127,14 @@ public final class ReviewModule implements AutoCloseable {
   /** Starts the background work. Call it after the federation has started. */
   public void start() {
     autoMergeWorker.start();
+ voteQueueWorker.start();
     indexer.start();
   }
 
   @Override
   public void close() {
     autoMergeWorker.close();
+ voteQueueWorker.close();
     indexer.close();
   }
 }

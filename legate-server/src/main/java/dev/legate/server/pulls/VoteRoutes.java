@@ -1,5 +1,6 @@
 package dev.legate.server.pulls;
 
+import dev.legate.server.http.Json;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.pulls.PullRequests.PULL;
 import static dev.legate.server.pulls.PullRequests.READER;
@@ -40,7 +41,7 @@ public final class VoteRoutes {
       @Nullable String body,
       @Nullable String event,
       @Nullable String commitId,
-      @Nullable List<CommentInput> comments) {}
+      @Nullable List<CommentInput> comments, boolean queue) {}
 
   private final ReviewServices services;
   private final PullRenderers renderers;
@@ -161,9 +162,12 @@ public final class VoteRoutes {
                 number,
                 summary.getBody(),
                 summary.getVerdict(),
-                summary.getRevision(),
-                request.requestId());
-    respondWithSummary(request, comments.getFirst());
+                summary.getRevision(), input.queue(), request.requestId());
+    if (comments.isEmpty()) {
+      request.respond(202, Json.object().put("queued", true));
+    } else {
+      respondWithSummary(request, comments.getFirst());
+    }
   }
 
   private void discardPending(RequestContext request) {

@@ -27,9 +27,11 @@ public final class CommentService {
   private final ReviewUsers users;
   private final CommentAnchors anchors;
   private final DraftService drafts;
+ private final VoteQueue voteQueue;
 
   public CommentService(
-      ReviewStore store, ReviewUsers users, CommentAnchors anchors, DraftService drafts) {
+      ReviewStore store, ReviewUsers users, CommentAnchors anchors, DraftService drafts, VoteQueue voteQueue) {
+ this.voteQueue = voteQueue;
     this.store = store;
     this.users = users;
     this.anchors = anchors;
@@ -45,6 +47,10 @@ public final class CommentService {
   @CanIgnoreReturnValue
   public List<Comment> publishComments(
       ProjectAccess access, int number, PublishComments batch, String requestId) {
+    return publishBatch(access, number, batch, /* mayQueue= */ false, requestId);
+  }
+
+  private List<Comment> publishBatch(ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
     boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
     PublishComments identified = votes ? DraftService.assignIds(batch) : batch;
     PublishComments prepared =
@@ -52,6 +58,10 @@ public final class CommentService {
             access.projectId(), snapshot -> prepareBatch(snapshot, access, number, identified));
     CommandResult result;
     try {
+      if (votes) {
+        // An earlier vote of this user must not arrive after this one.
+        voteQueue.sendVotes(access.projectId(), number);
+      }
       result =
           store.execute(
               access, ReviewCommand.newBuilder().setNumber(number).setPublish(prepared), requestId);
@@ -60,6 +70,11 @@ public final class CommentService {
         throw e;
       }
       drafts.saveBatch(access, number, prepared, /* requestId= */ "");
+      if (votes && mayQueue) {
+        drafts.markQueued(access, number, prepared);
+        voteQueue.addVote(access, number);
+        return List.of();
+      }
       throw new RefusedException(
           e.getRefusal().toBuilder()
               .setMessage(
@@ -86,6 +101,8 @@ public final class CommentService {
    * Publishes the user's draft comments with a summary.
    *
    * @param revision the revision that the user reviewed, or 0 for the current one
+   * @param mayQueue whether a vote may wait in the {@link VoteQueue} instead of being refused
+   * @return the new comments, or none if the vote was queued
    */
   @CanIgnoreReturnValue
   public List<Comment> publishDraft(
@@ -93,8 +110,7 @@ public final class CommentService {
       int number,
       String body,
       Verdict verdict,
-      int revision,
-      String requestId) {
+      int revision, boolean mayQueue, String requestId) {
     ReviewDraft draft =
         store.read(
             access.projectId(),
@@ -114,7 +130,7 @@ public final class CommentService {
                     : draft.getDraftId())
             .setUnconfirmed(draft.getUnconfirmed() && hasComments)
             .build();
-    return publishComments(access, number, batch, requestId);
+    return publishBatch(access, number, batch, mayQueue, requestId);
   }
 
   private OutcomeUnknownException keepUnconfirmed(

@@ -127,11 +127,30 @@ public final class DraftService {
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
               .setRevision(batch.getRevision())
-              .setDraftId(identified.getDraftId())
+              .setDraftId(identified.getDraftId()).clearQueuedVote()
               .setUnconfirmed(draft.getUnconfirmed() || batch.getUnconfirmed())
               .addAllComments(
                   subtractComments(identified.getCommentsList(), draft.getCommentsList()));
         });
+  }
+
+  /** Marks {@code vote}, which {@link #saveBatch} has saved, for {@link VoteQueue}. */
+  void markQueued(ProjectAccess access, int number, PublishComments vote) {
+    PublishComments.Builder queued = vote.toBuilder().clearComments();
+    vote.getCommentsList().forEach(comment -> queued.addCommentsBuilder().setDraftId(comment.getDraftId()));
+    updateDraft(access, number, /* requestId= */ "", draft -> draft.setQueuedVote(queued));
+  }
+
+  /** Returns the write that turns a queued vote back into an ordinary draft. */
+  static LocalWrite planDequeue(ProjectView project, int number, long userId) {
+    ReviewDraft stored = readStored(project, number, userId);
+    return LocalWrite.newBuilder()
+        .addMutations(
+            LocalMutation.newBuilder()
+                .setKey(formatKey(number, userId))
+                .setExpectedValue(stored.toByteString())
+                .setValue(stored.toBuilder().clearQueuedVote().build().toByteString()))
+        .build();
   }
 
   /** Removes what {@code batch} published, and keeps what the user has drafted besides. */

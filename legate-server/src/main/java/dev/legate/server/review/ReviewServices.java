@@ -18,7 +18,7 @@ public record ReviewServices(
     StatusService statuses) {
 
   public static ReviewServices create(
-      ReviewStore store, Federation federation, ReviewUsers users, DiffService diffs) {
+      ReviewStore store, Federation federation, ReviewUsers users, DiffService diffs, VoteQueue voteQueue) {
     RevisionRanges ranges = new RevisionRanges();
     CommentAnchors anchors = new CommentAnchors(ranges, diffs);
     DraftService drafts = new DraftService(store, anchors);
@@ -30,7 +30,7 @@ public record ReviewServices(
         diffs,
         anchors,
         new ReviewService(store, users),
-        new CommentService(store, users, anchors, drafts),
+        new CommentService(store, users, anchors, drafts, voteQueue),
         drafts,
         new SuggestionService(store, users, anchors),
         new StatusService(store));

@@ -84,7 +84,7 @@ class ReviewThroughCutTest {
 
     Page reviewer = chromium.openPage(cluster.replica(), fixture.reviewer(), frankfurtReviewPath);
     commentOnFrankfurtReview(reviewer);
-    checkVoteIsKeptAsDraft(reviewer);
+    checkVoteIsQueued(reviewer);
     commentOnChangedLine(reviewer);
 
     String fix =
@@ -134,13 +134,13 @@ class ReviewThroughCutTest {
     assertThat(page.locator(".comment:has(.pending)")).containsText("Greetings from Bangalore.");
   }
 
-  private static void checkVoteIsKeptAsDraft(Page page) {
+  private static void checkVoteIsQueued(Page page) {
     page.locator("#review-menu").click();
     findField(page, "Approve").check();
     findButton(page, "Publish review").click();
-    assertThat(page.locator("[role=alert]")).containsText("frankfurt");
+ assertThat(page.locator("#review-menu")).containsText("queued vote");
     page.reload();
-    assertThat(page.locator("#review-menu")).containsText("unsent vote");
+    assertThat(page.locator("#review-menu")).containsText("queued vote");
   }
 
   private static void commentOnChangedLine(Page page) {

@@ -131,8 +131,7 @@ public final class CommentActions {
         request.access(),
         getNumber(request),
         form.getText("body"),
-        form.getChoice("verdict", VERDICTS),
-        form.getInt("revision"),
+        form.getChoice("verdict", VERDICTS), form.getInt("revision"), /* mayQueue= */ true,
         request.requestId());
   }
 
