@@ -179,14 +179,20 @@ public final class ReviewCommand {
   }
 
   private static void publishVote(
-      ClientOptions options, ProjectOptions project, VoteOptions vote, String event, String action) {
+      ClientOptions options,
+      ProjectOptions project,
+      VoteOptions vote,
+      String event,
+      String action) {
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()
             .put("event", event)
             .put("body", vote.message)
-            .put("commit_id", vote.commitId).put("queue", true);
-    JsonNode result = options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);
+            .put("commit_id", vote.commitId)
+            .put("queue", true);
+    JsonNode result =
+        options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);
     options.printResult(
         result,
         result.path("queued").asBoolean()

@@ -1,6 +1,5 @@
 package dev.legate.core.lease;
 
-import java.util.TreeSet;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -1,6 +1,5 @@
 package dev.legate.core.ref;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

@@ -1,9 +1,8 @@
 package dev.legate.core.review;
 
-import java.util.ArrayList;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CreateReview;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -13,6 +12,7 @@ import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.ref.Refs;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps the reviews of a source branch in step with the branch. */
@@ -88,7 +88,8 @@ final class BranchReviews {
             .toList();
     if (!foreignScopes.isEmpty()) {
       throw RefusedException.forRequiredLeases(
-          foreignScopes, "another site owns %s, which targets %s".formatted(foreignScopes.getFirst(), oldName));
+          foreignScopes,
+          "another site owns %s, which targets %s".formatted(foreignScopes.getFirst(), oldName));
     }
     for (Review review : reviews) {
       ReviewWriter writer = ReviewWriter.open(context, review);

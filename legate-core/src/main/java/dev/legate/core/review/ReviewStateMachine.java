@@ -72,8 +72,8 @@ public final class ReviewStateMachine {
   public static void handleBranchUpdate(CommandContext context, RefUpdate update) {
     String branch = RefNames.shortenBranch(update.getName());
     if (!update.getRenamedTo().isEmpty()) {
- BranchReviews.renameBranch(context, branch, RefNames.shortenBranch(update.getRenamedTo()));
- } else if (update.getNewId().isEmpty()) {
+      BranchReviews.renameBranch(context, branch, RefNames.shortenBranch(update.getRenamedTo()));
+    } else if (update.getNewId().isEmpty()) {
       BranchReviews.closeAll(context, branch);
     } else {
       BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());
@@ -126,7 +126,11 @@ public final class ReviewStateMachine {
   private static void setAttention(CommandContext context, Review review, Attention entry) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     if (entry.getRequired()) {
-      attention.add(entry.getUser(), entry.getReason().isEmpty() ? context.actor().getLogin() + " asked for your attention" : entry.getReason());
+      attention.add(
+          entry.getUser(),
+          entry.getReason().isEmpty()
+              ? context.actor().getLogin() + " asked for your attention"
+              : entry.getReason());
     } else {
       attention.remove(entry.getUser());
     }

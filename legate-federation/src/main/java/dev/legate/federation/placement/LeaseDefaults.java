@@ -3,19 +3,21 @@ package dev.legate.federation.placement;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.LocalMutation;
-import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
@@ -27,7 +29,9 @@ import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.SiteCalls;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.eclipse.jgit.lib.Repository;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +47,11 @@ public final class LeaseDefaults {
       new SiteMethod<>("ListLeaseDefaults", Int64Value.parser(), LeaseDefaultList.parser());
 
   private static final Logger logger = LoggerFactory.getLogger(LeaseDefaults.class);
-  private static final String KEY_PREFIX = "federation/lease-default/";
+  private static final String SETTING_PREFIX = "lease_default/";
+
+  /** A local copy of each default with its cursor. Format version 3 stored only these. */
+  private static final String CURSOR_PREFIX = "federation/lease-default/";
+
   private static final Duration APPLY_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 128;
   private static final Set<Code> TRANSIENT_CODES =
@@ -85,30 +93,26 @@ public final class LeaseDefaults {
       throw new RefusedException(
           Code.INVALID, "scope \"%s\" is not refs/heads or refs/heads/PATH".formatted(scope));
     }
+    // A removal is stored too, so that it hides the default's cursor.
     LocalMutation.Builder mutation =
-        LocalSite.put(
-            toKey(leaseDefault),
-            leaseDefault.toBuilder().clearLastProjectId().clearRequestId().build());
-    if (leaseDefault.getSite().isEmpty()) {
-      mutation.clearValue();
-    } else if (!site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
+        LocalSite.put(SETTING_PREFIX + toKey(leaseDefault), leaseDefault);
+    if (!leaseDefault.getSite().isEmpty()
+        && !site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
       throw new RefusedException(
           Code.NOT_FOUND, "site %s is unknown or retired".formatted(leaseDefault.getSite()));
     }
     requireAccepted(
-        site.cluster()
-            .submit(
-                site.newCommand(CATALOG_ID)
-                    .setRequestId(leaseDefault.getRequestId())
-                    .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
-                    .build()));
+        router.execute(
+            site.newCommand(CATALOG_ID)
+                .setRequestId(leaseDefault.getRequestId())
+                .setWriteSetting(mutation)
+                .build()));
     return Empty.getDefaultInstance();
   }
 
   private LeaseDefaultList listAtPrimary(long organizationId) {
     return LeaseDefaultList.newBuilder()
-        .addAllDefaults(
-            readDefaults(site.cluster().syncCatalog(), KEY_PREFIX + organizationId + "/"))
+        .addAllDefaults(readDefaults(site.cluster().syncCatalog(), organizationId + "/"))
         .build();
   }
 
@@ -116,7 +120,7 @@ public final class LeaseDefaults {
     if (!site.isCoordinator() || !site.topology().isPrimary()) {
       return;
     }
-    for (LeaseDefault leaseDefault : readDefaults(site.cluster().catalog(), KEY_PREFIX)) {
+    for (LeaseDefault leaseDefault : readDefaults(site.cluster().catalog(), "")) {
       String owner = leaseDefault.getSite();
       if (owner.equals(site.name()) || links.getState(owner).connected()) {
         applyToNextProjects(leaseDefault);
@@ -143,9 +147,7 @@ public final class LeaseDefaults {
     }
     LeaseDefault advanced =
         leaseDefault.toBuilder().setLastProjectId(projects.getLast().getId()).build();
-    site.writeLocal(
-        CATALOG_ID,
-        LocalSite.put(toKey(leaseDefault), advanced).setExpectedValue(leaseDefault.toByteString()));
+    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_PREFIX + toKey(leaseDefault), advanced));
   }
 
   /** Returns false if a later attempt can succeed where this one failed. */
@@ -183,12 +185,23 @@ public final class LeaseDefaults {
   }
 
   private static List<LeaseDefault> readDefaults(ProjectView catalog, String keyPrefix) {
-    return catalog.local().list(keyPrefix).values().stream()
-        .map(value -> Messages.parse(LeaseDefault.parser(), value))
-        .toList();
+    Map<String, LeaseDefault> defaults = new TreeMap<>();
+    for (ByteString value :
+        Iterables.concat(
+            catalog.local().list(CURSOR_PREFIX + keyPrefix).values(),
+            new SiteSettings(catalog).list(SETTING_PREFIX + keyPrefix))) {
+      LeaseDefault stored = Messages.parse(LeaseDefault.parser(), value);
+      // A default that was set again has another request ID, and starts at the first project.
+      defaults.merge(
+          toKey(stored),
+          stored,
+          (cursor, setting) ->
+              cursor.toBuilder().clearLastProjectId().build().equals(setting) ? cursor : setting);
+    }
+    return defaults.values().stream().filter(stored -> !stored.getSite().isEmpty()).toList();
   }
 
   private static String toKey(LeaseDefault leaseDefault) {
-    return KEY_PREFIX + leaseDefault.getOrganizationId() + "/" + leaseDefault.getScope();
+    return leaseDefault.getOrganizationId() + "/" + leaseDefault.getScope();
   }
 }

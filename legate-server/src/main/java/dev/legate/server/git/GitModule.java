@@ -1,8 +1,8 @@
 package dev.legate.server.git;
 
-import dev.legate.server.auth.Catalog;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewUploads;
@@ -13,14 +13,15 @@ import io.micrometer.core.instrument.MeterRegistry;
 /** Wires pushes and fetches, which share their ref listings. */
 public final class GitModule {
   private final RedirectSettings redirectSettings;
- private final PushService pushes;
+  private final PushService pushes;
   private final FetchService fetches;
 
   public GitModule(
       GitConfig config,
       SiteCluster cluster,
       Federation federation,
-      Catalog catalog, ReviewUploads uploads,
+      Catalog catalog,
+      ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
       Admission admission,
@@ -28,12 +29,15 @@ public final class GitModule {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
     redirectSettings = new RedirectSettings(catalog);
- pushes = new PushService(
+    pushes =
+        new PushService(
             cluster,
             federation,
             uploads,
             rescueNotices,
-            defaultBranches, new PushRedirector(cluster, federation, redirectSettings), listings,
+            defaultBranches,
+            new PushRedirector(cluster, federation, redirectSettings),
+            listings,
             admission,
             meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);
@@ -49,6 +53,6 @@ public final class GitModule {
 
   public void registerRoutes(Routes routes) {
     redirectSettings.registerRoutes(routes);
- new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
+    new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
   }
 }

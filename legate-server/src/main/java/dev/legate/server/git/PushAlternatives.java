@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.util.stream.Stream;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -46,13 +46,20 @@ record PushAlternatives(
       return List.of();
     }
     String newBranch = selectSiteBranch(branch, update);
-    List<String> lines = List.of((isCreation
-                ? "The name %s cannot be reserved while the link to %s is down."
-                : "The branch %s cannot be updated while the link to %s is down.")
-            .formatted(branch, refusal.getOwner()),
-        "To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site),
-        INDENT + commands.formatRenameAndPush(branch, newBranch));
- return isCreation && !view.isProtected(update.getName()) ? Stream.concat(lines.stream(), Stream.of("Or repeat your push with -o redirect, which keeps the local name.")).toList() : lines;
+    List<String> lines =
+        List.of(
+            (isCreation
+                    ? "The name %s cannot be reserved while the link to %s is down."
+                    : "The branch %s cannot be updated while the link to %s is down.")
+                .formatted(branch, refusal.getOwner()),
+            "To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site),
+            INDENT + commands.formatRenameAndPush(branch, newBranch));
+    return isCreation && !view.isProtected(update.getName())
+        ? Stream.concat(
+                lines.stream(),
+                Stream.of("Or repeat your push with -o redirect, which keeps the local name."))
+            .toList()
+        : lines;
   }
 
   /** Returns the same name on each try, unless that name holds other work. */
@@ -75,14 +82,12 @@ record PushAlternatives(
             .map(RefHistoryEntry::getUser)
             .anyMatch(push.access().principal().login()::equals);
     return isOwn && isFastForward(ref.get(), update);
- }
+  }
 
- boolean isFastForward(RefState ref, RefUpdate update) {
- try (ObjectReader reader = readers.get()) {
- return RevisionRanges.isAncestor(
-              reader,
-              ObjectId.fromString(ref.getObjectId()),
-              ObjectId.fromString(update.getNewId()));
+  boolean isFastForward(RefState ref, RefUpdate update) {
+    try (ObjectReader reader = readers.get()) {
+      return RevisionRanges.isAncestor(
+          reader, ObjectId.fromString(ref.getObjectId()), ObjectId.fromString(update.getNewId()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,7 +1,7 @@
 package dev.legate.server.git;
 
-import dev.legate.core.ref.RefNames;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.federation.PeerState;
 import java.time.temporal.ChronoUnit;
@@ -35,7 +35,8 @@ final class PushMessages {
   static List<String> describeRedirect(String requestedRef, String actualRef) {
     String actual = RefNames.shortenBranch(actualRef);
     return List.of(
-        "Saved as %s, because the name %s could not be reserved. To pull from it, run:".formatted(actual, RefNames.shortenBranch(requestedRef)),
+        "Saved as %s, because the name %s could not be reserved. To pull from it, run:"
+            .formatted(actual, RefNames.shortenBranch(requestedRef)),
         "    git branch --set-upstream-to " + ShellWords.quoteWord("origin/" + actual));
   }
 

@@ -1,24 +1,25 @@
 package dev.legate.server.git;
 
-import java.util.ArrayList;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.lease.DelegationView;
-import dev.legate.federation.Federation;
-import java.util.List;
-import dev.legate.core.proto.LocalWrite;
-import org.eclipse.jgit.lib.ObjectReader;
-import java.util.Optional;
-import dev.legate.core.OutcomeUnknownException;
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
-import dev.legate.core.ref.Redirects;
-import dev.legate.core.ref.RefNames;
+import dev.legate.core.RefusedException;
+import dev.legate.core.lease.DelegationView;
+import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
-import dev.legate.core.RefusedException;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.Redirects;
+import dev.legate.core.ref.RefNames;
+import dev.legate.federation.Federation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
-import static dev.legate.core.RefusedException.requireAccepted;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Saves a new branch under the site's own prefix if its name needs an unreachable site. */
 record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettings settings) {
@@ -26,9 +27,16 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
   private static final String DISMISS_OPTION = "redirect.dismiss";
 
   /** Returns the updates under their actual names, and rejects the others in the push's report. */
-  List<RefUpdate> resolveNames(IncomingPush push, ProjectView staleView, Supplier<ObjectReader> readers, List<RefUpdate> updates) {
+  List<RefUpdate> resolveNames(
+      IncomingPush push,
+      ProjectView staleView,
+      Supplier<ObjectReader> readers,
+      List<RefUpdate> updates) {
     long userId = push.access().principal().id();
-    if (updates.stream().noneMatch(update -> Redirects.find(staleView, userId, update.getName()).isPresent() || startsRedirect(push, staleView, update))) {
+    if (updates.stream()
+        .noneMatch(update ->
+            Redirects.find(staleView, userId, update.getName()).isPresent()
+                || startsRedirect(push, staleView, update))) {
       return updates;
     }
     try (ProjectHandle project = cluster.read(staleView.projectId())) {
@@ -36,7 +44,11 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
       List<RefUpdate> resolved = new ArrayList<>();
       for (RefUpdate update : updates) {
         try {
-          resolved.add(resolveName(new PushAlternatives(push, project.view(), readers, federation.site()), update, changes));
+          resolved.add(
+              resolveName(
+                  new PushAlternatives(push, project.view(), readers, federation.site()),
+                  update,
+                  changes));
         } catch (RefusedException e) {
           push.report().reject(update.getName(), e.getRefusal().getMessage());
         }
@@ -46,7 +58,8 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
     }
   }
 
-  private RefUpdate resolveName(PushAlternatives alternatives, RefUpdate update, LocalWrite.Builder changes) {
+  private RefUpdate resolveName(
+      PushAlternatives alternatives, RefUpdate update, LocalWrite.Builder changes) {
     IncomingPush push = alternatives.push();
     ProjectView view = alternatives.view();
     long userId = push.access().principal().id();
@@ -65,7 +78,9 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
     if (!startsRedirect(push, view, update)) {
       return update;
     }
-    String actualName = RefNames.BRANCH_PREFIX + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
+    String actualName =
+        RefNames.BRANCH_PREFIX
+            + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
     RefUpdate redirected = redirectUpdate(alternatives, update, view.refs().getState(actualName));
     changes.addMutations(Redirects.toMutation(userId, name, Optional.of(actualName)));
     return redirected;
@@ -77,38 +92,54 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
         && canReportRedirect(push)
         && view.refs().find(update.getName()).isEmpty()
         && !view.isProtected(update.getName())
-        && !new DelegationView(cluster.catalog().tables()).listRequiredSites(view, update.getName()).stream().allMatch(federation::isConnected)
+        && !new DelegationView(cluster.catalog().tables())
+            .listRequiredSites(view, update.getName()).stream().allMatch(federation::isConnected)
         && (push.request().options().contains(OPTION) || settings.isEnabled(push.access()));
   }
 
   /** Git takes the push for a creation, so it neither checks nor signals that it is forced. */
-  private static RefUpdate redirectUpdate(PushAlternatives alternatives, RefUpdate update, RefState actual) {
+  private static RefUpdate redirectUpdate(
+      PushAlternatives alternatives, RefUpdate update, RefState actual) {
     IncomingPush push = alternatives.push();
     String description = Redirects.describe(update.getName(), actual);
     boolean exists = !actual.getObjectId().isEmpty();
     if (!canReportRedirect(push) || (exists && !alternatives.isFastForward(actual, update))) {
-      throw new RefusedException(Code.CONFLICT, description + "; push to that name, because only a fast-forward from Git 2.29 or later is redirected");
+      throw new RefusedException(
+          Code.CONFLICT,
+          description
+              + "; push to that name, because only a fast-forward from Git 2.29 or later is redirected");
     }
     if (!push.report().tryAddRedirect(update.getName(), actual.getName())) {
-      throw new RefusedException(Code.INVALID, "two refs of this push resolve to " + actual.getName());
+      throw new RefusedException(
+          Code.INVALID, "two refs of this push resolve to " + actual.getName());
     }
-    return update.toBuilder().setName(actual.getName()).setOldId(actual.getObjectId()).setFastForward(exists).build();
+    return update.toBuilder()
+        .setName(actual.getName())
+        .setOldId(actual.getObjectId())
+        .setFastForward(exists)
+        .build();
   }
 
   /** Otherwise a habitual force push would overwrite a colleague's branch. */
-  private static void requireNoOtherUsersBranch(IncomingPush push, ProjectView view, String name, RefState actual) {
-    Optional<String> creator = view.refs().findCreator(name).filter(login -> !login.equals(push.access().principal().login()));
+  private static void requireNoOtherUsersBranch(
+      IncomingPush push, ProjectView view, String name, RefState actual) {
+    Optional<String> creator =
+        view.refs()
+            .findCreator(name)
+            .filter(login -> !login.equals(push.access().principal().login()));
     if (creator.isPresent()) {
       throw new RefusedException(
           Code.CONFLICT,
-          "%s, and this one was created by %s; push to that name, or add -o %s to change theirs".formatted(Redirects.describe(name, actual), creator.get(), DISMISS_OPTION));
+          "%s, and this one was created by %s; push to that name, or add -o %s to change theirs"
+              .formatted(Redirects.describe(name, actual), creator.get(), DISMISS_OPTION));
     }
   }
 
   private void saveChanges(IncomingPush push, LocalWrite.Builder changes) {
     try {
       if (changes.getMutationsCount() > 0) {
-        requireAccepted(federation.execute(push.access().newCommand("").setLocalWrite(changes).build()));
+        requireAccepted(
+            federation.execute(push.access().newCommand("").setLocalWrite(changes).build()));
       }
     } catch (OutcomeUnknownException e) {
       throw new RefusedException(Code.UNAVAILABLE, "the redirect was not saved in time; try again");
@@ -120,6 +151,8 @@ record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettin
   }
 
   private static boolean isCreation(RefUpdate update) {
-    return RefNames.isBranch(update.getName()) && update.getOldId().isEmpty() && !update.getNewId().isEmpty();
+    return RefNames.isBranch(update.getName())
+        && update.getOldId().isEmpty()
+        && !update.getNewId().isEmpty();
   }
 }

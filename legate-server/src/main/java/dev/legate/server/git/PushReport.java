@@ -1,10 +1,10 @@
 package dev.legate.server.git;
 
-import com.google.common.collect.HashBiMap;
-import com.google.common.collect.BiMap;
 import static dev.legate.server.git.PacketLines.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import dev.legate.server.git.PushRequest.RefCommand;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,7 +25,7 @@ final class PushReport {
 
   private final Map<String, String> rejectionsByName = new HashMap<>();
   private final BiMap<String, String> requestedNamesByActualName = HashBiMap.create();
- private final Set<List<String>> paragraphs = new LinkedHashSet<>();
+  private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
   PushReport(PushRequest request) {
     this.request = request;
@@ -49,7 +49,11 @@ final class PushReport {
 
   /** Returns false if another ref of the push already resolves to {@code actualName}. */
   boolean tryAddRedirect(String requestedName, String actualName) {
-    boolean isFree = !rejectionsByName.containsKey(actualName) && requestedNamesByActualName.getOrDefault(actualName, requestedName).equals(requestedName);
+    boolean isFree =
+        !rejectionsByName.containsKey(actualName)
+            && requestedNamesByActualName
+                .getOrDefault(actualName, requestedName)
+                .equals(requestedName);
     if (isFree) {
       requestedNamesByActualName.forcePut(actualName, requestedName);
     }
@@ -128,10 +132,10 @@ final class PushReport {
   }
 
   String getRequestedName(String refName) {
- return requestedNamesByActualName.getOrDefault(refName, refName);
- }
+    return requestedNamesByActualName.getOrDefault(refName, refName);
+  }
 
- private static OutputStream openBand(int channel, OutputStream output) {
+  private static OutputStream openBand(int channel, OutputStream output) {
     return new SideBandOutputStream(channel, SideBandOutputStream.SMALL_BUF, output);
   }
 }

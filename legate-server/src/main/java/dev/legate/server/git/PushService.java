@@ -52,7 +52,7 @@ public final class PushService {
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
   private final PushRedirector redirector;
- private final RefListingCache listings;
+  private final RefListingCache listings;
   private final FormerTips formerTips = new FormerTips();
   private final Admission admission;
   private final Timer acceptedPushes;
@@ -64,7 +64,8 @@ public final class PushService {
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
-      PushRedirector redirector, RefListingCache listings,
+      PushRedirector redirector,
+      RefListingCache listings,
       Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
@@ -73,7 +74,7 @@ public final class PushService {
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
     this.redirector = redirector;
- this.listings = listings;
+    this.listings = listings;
     this.admission = admission;
     acceptedPushes = createTimer(meters, "accepted");
     rejectedPushes = createTimer(meters, "rejected");
@@ -190,7 +191,7 @@ public final class PushService {
         updates = new UpdateChecker(push, project.view(), uploads).checkAll(reader);
       }
       updates = redirector.resolveNames(push, project.view(), readers, updates);
- if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
+      if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
         return;
       }
       Command.Builder template = push.access().newCommand(push.origin().requestId());

@@ -1,22 +1,24 @@
 package dev.legate.server.git;
 
-import dev.legate.server.http.AccessRule;
 import com.google.protobuf.BoolValue;
-import dev.legate.server.auth.Catalog;
 import dev.legate.core.catalog.CatalogView;
-import java.util.function.Function;
-import dev.legate.server.http.Json;
 import dev.legate.core.proto.LocalMutation;
-import dev.legate.server.catalog.OrganizationService;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.TokenScope;
+import dev.legate.server.catalog.OrganizationService;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
-import dev.legate.server.auth.TokenScope;
+import java.util.function.Function;
+
 /**
  * The users and organizations whose pushes this site redirects without the push option.
  *
  * <p>Off by default: no creation is refused during a cut, but the requested name does not exist
- * afterwards, so {@code git pull} fails. It suits those who accept that (journal/creation-scopes.md).
+ * afterwards, so {@code git pull} fails. It suits those who accept that
+ * (journal/creation-scopes.md).
  */
 record RedirectSettings(Catalog catalog) {
   private static final String KEY_PREFIX = "push_redirect/";
@@ -34,10 +36,21 @@ record RedirectSettings(Catalog catalog) {
     return catalog.syncSettings().find(KEY_PREFIX + accountId).isPresent();
   }
 
-  private void registerRoutes(Routes routes, String path, Function<RequestContext, Long> getAccountId) {
-    routes.get(path, AccessRule.AUTHENTICATED, request -> request.respond(Json.object().put("enabled", isEnabled(getAccountId.apply(request)))));
-    routes.put(path, AccessRule.AUTHENTICATED, request -> setEnabled(request, getAccountId.apply(request), true));
-    routes.delete(path, AccessRule.AUTHENTICATED, request -> setEnabled(request, getAccountId.apply(request), false));
+  private void registerRoutes(
+      Routes routes, String path, Function<RequestContext, Long> getAccountId) {
+    routes.get(
+        path,
+        AccessRule.AUTHENTICATED,
+        request ->
+            request.respond(Json.object().put("enabled", isEnabled(getAccountId.apply(request)))));
+    routes.put(
+        path,
+        AccessRule.AUTHENTICATED,
+        request -> setEnabled(request, getAccountId.apply(request), true));
+    routes.delete(
+        path,
+        AccessRule.AUTHENTICATED,
+        request -> setEnabled(request, getAccountId.apply(request), false));
   }
 
   private void setEnabled(RequestContext request, long accountId, boolean enabled) {

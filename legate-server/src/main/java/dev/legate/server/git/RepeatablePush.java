@@ -61,7 +61,9 @@ final class RepeatablePush {
   CommandResult executePart(Command command) {
     PushPart.Builder part = identity.toBuilder();
     for (RefUpdate update : command.getPush().getUpdatesList()) {
-      part.addUpdateIndexes(Objects.requireNonNull(indexesByRefName.get(push.report().getRequestedName(update.getName()))));
+      part.addUpdateIndexes(
+          Objects.requireNonNull(
+              indexesByRefName.get(push.report().getRequestedName(update.getName()))));
     }
     return federation.execute(command.toBuilder().setPushPart(part).build());
   }

@@ -1,11 +1,11 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.proto.ReviewEvent;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefView;
@@ -99,7 +99,8 @@ final class Contributions {
       ReviewView reviews, Review review, ReviewUser user) {
     // The history of a renamed branch starts at the renaming.
     if (Reviews.followsBranch(review)
-        && reviews.listEvents(review.getNumber()).stream().noneMatch(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)) {
+        && reviews.listEvents(review.getNumber()).stream()
+            .noneMatch(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)) {
       return List.of();
     }
     List<Revision> revisions = reviews.listRevisions(review.getNumber());

@@ -1,6 +1,5 @@
 package dev.legate.server.merge;
 
-import dev.legate.server.review.VoteQueue;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -25,6 +24,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
+import dev.legate.server.review.VoteQueue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -44,7 +44,7 @@ public final class MergeService {
   private final MergeChecker checker;
   private final MergeExecutor executor;
   private final VoteQueue voteQueue;
- private final MeterRegistry meters;
+  private final MeterRegistry meters;
 
   /**
    * The outcome of merging a stack.
@@ -60,14 +60,15 @@ public final class MergeService {
       ReviewStore store,
       Federation federation,
       MergeChecker checker,
-      MergeExecutor executor, VoteQueue voteQueue,
+      MergeExecutor executor,
+      VoteQueue voteQueue,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.executor = executor;
     this.voteQueue = voteQueue;
- this.meters = meters;
+    this.meters = meters;
   }
 
   /**
@@ -184,8 +185,8 @@ public final class MergeService {
     long projectId = project.getId();
     Timer.Sample sample = Timer.start(meters);
     String outcome = "failed";
- try {
- voteQueue.sendVotes(projectId, request.getNumber());
+    try {
+      voteQueue.sendVotes(projectId, request.getNumber());
       store
           .read(projectId, snapshot -> planMerge(snapshot, project, request))
           .ifPresent(plan -> sendRequest(projectId, plan));

@@ -1,7 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.review.VoteQueue;
-import dev.legate.server.review.VoteQueueWorker;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
@@ -27,6 +25,8 @@ import dev.legate.server.pulls.VoteRoutes;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.VoteQueue;
+import dev.legate.server.review.VoteQueueWorker;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchIndexer;
 import dev.legate.storage.admission.Admission;
@@ -40,7 +40,7 @@ public final class ReviewModule implements AutoCloseable {
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
   private final VoteQueueWorker voteQueueWorker;
- private final SearchIndexer indexer;
+  private final SearchIndexer indexer;
   private final ReviewSearch search;
   private final PullRenderers renderers;
   private final GraphServices graphServices;
@@ -56,9 +56,10 @@ public final class ReviewModule implements AutoCloseable {
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
-    VoteQueue voteQueue = new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
- voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, meters);
- services = ReviewServices.create(store, federation, users, diffs, voteQueue);
+    VoteQueue voteQueue =
+        new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
+    voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, meters);
+    services = ReviewServices.create(store, federation, users, diffs, voteQueue);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
         new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker);
@@ -127,14 +128,14 @@ public final class ReviewModule implements AutoCloseable {
   /** Starts the background work. Call it after the federation has started. */
   public void start() {
     autoMergeWorker.start();
- voteQueueWorker.start();
+    voteQueueWorker.start();
     indexer.start();
   }
 
   @Override
   public void close() {
     autoMergeWorker.close();
- voteQueueWorker.close();
+    voteQueueWorker.close();
     indexer.close();
   }
 }

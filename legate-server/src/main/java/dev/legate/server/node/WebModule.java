@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.repository.BranchService;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.AuditLog;
@@ -8,6 +7,7 @@ import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
+import dev.legate.server.repository.BranchService;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.web.account.CredentialPages;

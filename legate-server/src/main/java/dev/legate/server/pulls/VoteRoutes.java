@@ -1,6 +1,5 @@
 package dev.legate.server.pulls;
 
-import dev.legate.server.http.Json;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.pulls.PullRequests.PULL;
 import static dev.legate.server.pulls.PullRequests.READER;
@@ -17,6 +16,7 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
@@ -41,7 +41,8 @@ public final class VoteRoutes {
       @Nullable String body,
       @Nullable String event,
       @Nullable String commitId,
-      @Nullable List<CommentInput> comments, boolean queue) {}
+      @Nullable List<CommentInput> comments,
+      boolean queue) {}
 
   private final ReviewServices services;
   private final PullRenderers renderers;
@@ -162,7 +163,9 @@ public final class VoteRoutes {
                 number,
                 summary.getBody(),
                 summary.getVerdict(),
-                summary.getRevision(), input.queue(), request.requestId());
+                summary.getRevision(),
+                input.queue(),
+                request.requestId());
     if (comments.isEmpty()) {
       request.respond(202, Json.object().put("queued", true));
     } else {

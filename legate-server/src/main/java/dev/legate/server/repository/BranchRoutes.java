@@ -1,8 +1,5 @@
 package dev.legate.server.repository;
 
-import dev.legate.server.http.AccessRule;
-import dev.legate.server.auth.Permission;
-import dev.legate.core.ref.Redirects;
 import static dev.legate.server.repository.RepositoryRequest.ADMIN;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -13,11 +10,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.RequiredStatuses;
+import dev.legate.server.auth.Permission;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProtectionService;
 import dev.legate.server.catalog.ProtectionService.Matches;
+import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** REST routes for branches and their protection. In a protection route, a name is a pattern. */
 final class BranchRoutes {
   private final ProtectionService protection;
- private final BranchService branches;
+  private final BranchService branches;
 
- private record RenameBody(@Nullable String newName) {}
+  private record RenameBody(@Nullable String newName) {}
 
   record StatusCheck(String context, @Nullable Long appId, List<String> reporters) {
     StatusCheck {
@@ -104,7 +104,7 @@ final class BranchRoutes {
   }
 
   BranchRoutes(ProtectionService protection, BranchService branches) {
- this.branches = branches;
+    this.branches = branches;
     this.protection = protection;
   }
 
@@ -115,8 +115,9 @@ final class BranchRoutes {
         branch,
         READ,
         opener.wrap(request -> getBranch(request, request.context().pathParam("branch"))));
-    routes.post(branch + "/rename", AccessRule.project(Permission.WRITE), opener.wrap(this::renameBranch));
- routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
+    routes.post(
+        branch + "/rename", AccessRule.project(Permission.WRITE), opener.wrap(this::renameBranch));
+    routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
     routes.put(branch + "/protection", ADMIN, this::putProtection);
     routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
     routes.get("/api/legate/v1/repos/{owner}/{repo}/protection-rules", READ, this::listRules);
@@ -134,8 +135,9 @@ final class BranchRoutes {
   }
 
   private static void getBranch(RepositoryRequest request, String name) throws IOException {
- Redirects.requireNotRedirected(request.view(), request.context().access().principal().id(), RefNames.BRANCH_PREFIX + name);
- RefState ref =
+    Redirects.requireNotRedirected(
+        request.view(), request.context().access().principal().id(), RefNames.BRANCH_PREFIX + name);
+    RefState ref =
         request
             .view()
             .refs()
@@ -144,7 +146,8 @@ final class BranchRoutes {
     request.context().respond(renderBranchWithCommit(request, ref));
   }
 
-  private static ObjectNode renderBranchWithCommit(RepositoryRequest request, RefState ref) throws IOException {
+  private static ObjectNode renderBranchWithCommit(RepositoryRequest request, RefState ref)
+      throws IOException {
     String name = RefNames.shortenBranch(ref.getName());
     ObjectNode json = renderBranch(request, ref);
     json.set(
@@ -159,7 +162,9 @@ final class BranchRoutes {
   private void renameBranch(RepositoryRequest request) throws IOException {
     RequestContext context = request.context();
     String newName = requireNonNullElse(context.readBody(RenameBody.class).newName(), "");
-    RefState ref = branches.renameBranch(context.access(), context.pathParam("branch"), newName, context.requestId());
+    RefState ref =
+        branches.renameBranch(
+            context.access(), context.pathParam("branch"), newName, context.requestId());
     context.respond(201, renderBranchWithCommit(request, ref));
   }
 

@@ -1,34 +1,37 @@
 package dev.legate.server.repository;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.Redirects;
+import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.git.RefFormat;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.server.auth.Permission;
-import dev.legate.server.auth.ProjectAccess;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Push;
-import dev.legate.core.ref.Redirects;
-import dev.legate.server.git.RefFormat;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.RefusedException;
-import dev.legate.cluster.SiteCluster;
-import static dev.legate.core.RefusedException.requireAccepted;
 
 /** Renames branches. A renaming is an atomic push, so the rules for both names apply to it. */
 public record BranchService(SiteCluster cluster, Federation federation) {
   /** Returns the branch under its new name. */
   @CanIgnoreReturnValue
-  public RefState renameBranch(ProjectAccess access, String oldName, String newName, String requestId) throws IOException {
+  public RefState renameBranch(
+      ProjectAccess access, String oldName, String newName, String requestId) throws IOException {
     access.require(Permission.WRITE);
     String oldRef = RefNames.BRANCH_PREFIX + oldName;
     String newRef = RefNames.BRANCH_PREFIX + newName;
     if (!RefFormat.isValidName(newRef)) {
-      throw new RefusedException(Code.INVALID, "\"%s\" is not a valid branch name".formatted(newName));
+      throw new RefusedException(
+          Code.INVALID, "\"%s\" is not a valid branch name".formatted(newName));
     }
     try (ProjectHandle project = cluster.read(access.projectId())) {
       ProjectView view = project.view();
@@ -38,20 +41,27 @@ public record BranchService(SiteCluster cluster, Federation federation) {
       Redirects.requireNotRedirected(view, access.principal().id(), oldRef);
       String tipId = view.refs().getObjectId(oldRef);
       if (tipId.isEmpty()) {
-        throw new RefusedException(Code.NOT_FOUND, "the branch %s does not exist".formatted(oldName));
+        throw new RefusedException(
+            Code.NOT_FOUND, "the branch %s does not exist".formatted(oldName));
       }
       if (view.refs().find(newRef).isPresent()) {
         throw new RefusedException(Code.INVALID, "the branch %s already exists".formatted(newName));
       }
       if (oldName.equals(access.project().getDefaultBranch())) {
-        throw new RefusedException(Code.INVALID, "%s is the default branch; choose another default branch first".formatted(oldName));
+        throw new RefusedException(
+            Code.INVALID,
+            "%s is the default branch; choose another default branch first".formatted(oldName));
       }
       Push.Builder push = Push.newBuilder().setAtomic(true);
       push.addUpdatesBuilder().setName(oldRef).setOldId(tipId).setRenamedTo(newRef);
       push.addUpdatesBuilder().setName(newRef).setNewId(tipId);
       requireAccepted(
           federation.execute(
-              access.newCommand(requestId).setObjects(project.objects().referTo(List.of(ObjectId.fromString(tipId)))).setPush(push).build()));
+              access
+                  .newCommand(requestId)
+                  .setObjects(project.objects().referTo(List.of(ObjectId.fromString(tipId))))
+                  .setPush(push)
+                  .build()));
       return RefState.newBuilder().setName(newRef).setObjectId(tipId).build();
     }
   }

@@ -27,11 +27,15 @@ public final class CommentService {
   private final ReviewUsers users;
   private final CommentAnchors anchors;
   private final DraftService drafts;
- private final VoteQueue voteQueue;
+  private final VoteQueue voteQueue;
 
   public CommentService(
-      ReviewStore store, ReviewUsers users, CommentAnchors anchors, DraftService drafts, VoteQueue voteQueue) {
- this.voteQueue = voteQueue;
+      ReviewStore store,
+      ReviewUsers users,
+      CommentAnchors anchors,
+      DraftService drafts,
+      VoteQueue voteQueue) {
+    this.voteQueue = voteQueue;
     this.store = store;
     this.users = users;
     this.anchors = anchors;
@@ -50,7 +54,8 @@ public final class CommentService {
     return publishBatch(access, number, batch, /* mayQueue= */ false, requestId);
   }
 
-  private List<Comment> publishBatch(ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
+  private List<Comment> publishBatch(
+      ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
     boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
     PublishComments identified = votes ? DraftService.assignIds(batch) : batch;
     PublishComments prepared =
@@ -110,7 +115,9 @@ public final class CommentService {
       int number,
       String body,
       Verdict verdict,
-      int revision, boolean mayQueue, String requestId) {
+      int revision,
+      boolean mayQueue,
+      String requestId) {
     ReviewDraft draft =
         store.read(
             access.projectId(),

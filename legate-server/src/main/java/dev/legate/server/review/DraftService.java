@@ -127,7 +127,8 @@ public final class DraftService {
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
               .setRevision(batch.getRevision())
-              .setDraftId(identified.getDraftId()).clearQueuedVote()
+              .setDraftId(identified.getDraftId())
+              .clearQueuedVote()
               .setUnconfirmed(draft.getUnconfirmed() || batch.getUnconfirmed())
               .addAllComments(
                   subtractComments(identified.getCommentsList(), draft.getCommentsList()));
@@ -137,7 +138,8 @@ public final class DraftService {
   /** Marks {@code vote}, which {@link #saveBatch} has saved, for {@link VoteQueue}. */
   void markQueued(ProjectAccess access, int number, PublishComments vote) {
     PublishComments.Builder queued = vote.toBuilder().clearComments();
-    vote.getCommentsList().forEach(comment -> queued.addCommentsBuilder().setDraftId(comment.getDraftId()));
+    vote.getCommentsList()
+        .forEach(comment -> queued.addCommentsBuilder().setDraftId(comment.getDraftId()));
     updateDraft(access, number, /* requestId= */ "", draft -> draft.setQueuedVote(queued));
   }
 

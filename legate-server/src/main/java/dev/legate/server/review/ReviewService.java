@@ -1,7 +1,5 @@
 package dev.legate.server.review;
 
-import dev.legate.core.ref.Redirects;
-import dev.legate.core.ref.RefNames;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attention;
@@ -13,6 +11,8 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.ref.Redirects;
+import dev.legate.core.ref.RefNames;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
@@ -48,8 +48,11 @@ public final class ReviewService {
               if (earlier.isPresent()) {
                 return earlier.get();
               }
-              Redirects.requireNotRedirected(snapshot.project(), access.principal().id(), RefNames.BRANCH_PREFIX + sourceBranch);
- UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
+              Redirects.requireNotRedirected(
+                  snapshot.project(),
+                  access.principal().id(),
+                  RefNames.BRANCH_PREFIX + sourceBranch);
+              UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
               ReviewEdit.Builder defaults = ReviewEdit.newBuilder().setTargetBranch(targetBranch);
               if (!properties.hasTitle()) {
                 defaults.setTitle(tip.getSubject()).setDescription(tip.getBody());

@@ -18,7 +18,11 @@ public record ReviewServices(
     StatusService statuses) {
 
   public static ReviewServices create(
-      ReviewStore store, Federation federation, ReviewUsers users, DiffService diffs, VoteQueue voteQueue) {
+      ReviewStore store,
+      Federation federation,
+      ReviewUsers users,
+      DiffService diffs,
+      VoteQueue voteQueue) {
     RevisionRanges ranges = new RevisionRanges();
     CommentAnchors anchors = new CommentAnchors(ranges, diffs);
     DraftService drafts = new DraftService(store, anchors);

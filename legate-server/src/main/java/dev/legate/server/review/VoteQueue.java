@@ -1,38 +1,39 @@
 package dev.legate.server.review;
 
-import dev.legate.core.proto.Actor;
-import java.util.ArrayList;
-import dev.legate.core.proto.Attention;
-import com.google.protobuf.ByteString;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.server.auth.Catalog;
-import dev.legate.core.proto.Refusal.Code;
-import java.util.stream.Collectors;
+import com.google.protobuf.ByteString;
+import dev.legate.core.LocalView;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.federation.Federation;
-import com.google.common.collect.Iterables;
-import java.util.List;
 import dev.legate.core.proto.LocalMutation;
-import dev.legate.server.auth.LocalSuspensions;
-import dev.legate.core.LocalView;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.NewComment;
-import java.util.Optional;
-import dev.legate.core.OutcomeUnknownException;
-import dev.legate.server.auth.Permission;
 import dev.legate.core.proto.Project;
-import dev.legate.server.auth.ProjectAccess;
 import dev.legate.core.proto.PublishComments;
-import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectAccess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import com.google.common.base.Splitter;
 import java.util.UUID;
-import static dev.legate.core.RefusedException.requireAccepted;
+import java.util.stream.Collectors;
 
 /**
  * Votes that wait for the link to their review's owner. The vote itself is in its user's draft; the
@@ -40,7 +41,8 @@ import static dev.legate.core.RefusedException.requireAccepted;
  */
 public final class VoteQueue {
   private static final String KEY_PREFIX = "queued-vote/";
-  private static final Set<Code> PERMANENT_CODES = Sets.immutableEnumSet(Code.INVALID, Code.NOT_FOUND, Code.FORBIDDEN);
+  private static final Set<Code> PERMANENT_CODES =
+      Sets.immutableEnumSet(Code.INVALID, Code.NOT_FOUND, Code.FORBIDDEN);
 
   /** {@code version} is the index value, which differs each time that the vote is queued. */
   record QueuedVote(long projectId, int number, long userId, ByteString version) {}
@@ -51,7 +53,12 @@ public final class VoteQueue {
   private final ReviewUsers users;
   private final LocalSuspensions suspensions;
 
-  public VoteQueue(ReviewStore store, Federation federation, Catalog catalog, ReviewUsers users, LocalSuspensions suspensions) {
+  public VoteQueue(
+      ReviewStore store,
+      Federation federation,
+      Catalog catalog,
+      ReviewUsers users,
+      LocalSuspensions suspensions) {
     this.store = store;
     this.federation = federation;
     this.catalog = catalog;
@@ -64,7 +71,9 @@ public final class VoteQueue {
     try {
       listVotes(catalog.syncLocal(), projectId + "/" + number + "/").forEach(this::sendVote);
     } catch (OutcomeUnknownException e) {
-      throw new RefusedException(Code.UNAVAILABLE, "a queued vote on review #%d is not confirmed yet; try again".formatted(number));
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "a queued vote on review #%d is not confirmed yet; try again".formatted(number));
     }
   }
 
@@ -80,9 +89,16 @@ public final class VoteQueue {
 
   /** Publishes the vote, or tells its user why not. Throws if a later attempt can succeed. */
   void sendVote(QueuedVote vote) {
-    Optional<Project> project = catalog.view().findProject(vote.projectId()).filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
+    Optional<Project> project =
+        catalog
+            .view()
+            .findProject(vote.projectId())
+            .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
     if (project.isPresent()) {
-      ReviewDraft draft = store.read(vote.projectId(), snapshot -> DraftService.getDraft(snapshot.project(), vote.number(), vote.userId()));
+      ReviewDraft draft =
+          store.read(
+              vote.projectId(),
+              snapshot -> DraftService.getDraft(snapshot.project(), vote.number(), vote.userId()));
       if (draft.hasQueuedVote()) {
         publishOrDequeue(project.get(), vote, draft);
       }
@@ -100,30 +116,53 @@ public final class VoteQueue {
   private void publishOrDequeue(Project project, QueuedVote vote, ReviewDraft draft) {
     PublishComments queued = draft.getQueuedVote();
     // Comments that were drafted after the vote stay private.
-    Set<Long> draftIds = queued.getCommentsList().stream().map(NewComment::getDraftId).collect(Collectors.toSet());
+    Set<Long> draftIds =
+        queued.getCommentsList().stream().map(NewComment::getDraftId).collect(Collectors.toSet());
     PublishComments.Builder batch =
-        queued.toBuilder().clearComments().addAllComments(Iterables.filter(draft.getCommentsList(), comment -> draftIds.contains(comment.getDraftId())));
+        queued.toBuilder()
+            .clearComments()
+            .addAllComments(
+                Iterables.filter(
+                    draft.getCommentsList(), comment -> draftIds.contains(comment.getDraftId())));
     try {
-      if (suspensions.isSuspended(vote.userId()) || !users.hasPermission(project, vote.userId(), Permission.READ)) {
+      if (suspensions.isSuspended(vote.userId())
+          || !users.hasPermission(project, vote.userId(), Permission.READ)) {
         throw new RefusedException(Code.FORBIDDEN, "you had lost access to the project");
       }
-      int revision = executeCommand(vote, ReviewCommand.newBuilder().setPublish(batch)).getReviews(0).getRevision();
+      int revision =
+          executeCommand(vote, ReviewCommand.newBuilder().setPublish(batch))
+              .getReviews(0)
+              .getRevision();
       if (revision != queued.getRevision()) {
-        notifyVoter(vote, "your queued vote is for revision %d, but the review has revision %d".formatted(queued.getRevision(), revision));
+        notifyVoter(
+            vote,
+            "your queued vote is for revision %d, but the review has revision %d"
+                .formatted(queued.getRevision(), revision));
       }
     } catch (RefusedException e) {
       if (!PERMANENT_CODES.contains(e.getCode())) {
         throw e;
       }
       notifyVoter(vote, "your queued vote was refused and stays your draft: " + e.getMessage());
-      LocalWrite write = store.read(vote.projectId(), snapshot -> DraftService.planDequeue(snapshot.project(), vote.number(), vote.userId()));
-      requireAccepted(federation.execute(Command.newBuilder().setProjectId(vote.projectId()).setLocalWrite(write).build()));
+      LocalWrite write =
+          store.read(
+              vote.projectId(),
+              snapshot ->
+                  DraftService.planDequeue(snapshot.project(), vote.number(), vote.userId()));
+      requireAccepted(
+          federation.execute(
+              Command.newBuilder().setProjectId(vote.projectId()).setLocalWrite(write).build()));
     }
   }
 
   private void notifyVoter(QueuedVote vote, String reason) {
-    ReviewUser.Builder voter = ReviewUser.newBuilder().setId(vote.userId()).setLogin(getLogin(vote));
-    executeCommand(vote, ReviewCommand.newBuilder().setSetAttention(Attention.newBuilder().setUser(voter).setRequired(true).setReason(reason)));
+    ReviewUser.Builder voter =
+        ReviewUser.newBuilder().setId(vote.userId()).setLogin(getLogin(vote));
+    executeCommand(
+        vote,
+        ReviewCommand.newBuilder()
+            .setSetAttention(
+                Attention.newBuilder().setUser(voter).setRequired(true).setReason(reason)));
   }
 
   @CanIgnoreReturnValue
@@ -144,14 +183,22 @@ public final class VoteQueue {
 
   private static List<QueuedVote> listVotes(LocalView index, String prefix) {
     List<QueuedVote> votes = new ArrayList<>();
-    index.list(KEY_PREFIX + prefix).forEach((key, version) -> {
-      List<String> parts = Splitter.on('/').splitToList(key);
-      votes.add(new QueuedVote(Long.parseLong(parts.get(1)), Integer.parseInt(parts.get(2)), Long.parseLong(parts.get(3)), version));
-    });
+    index
+        .list(KEY_PREFIX + prefix)
+        .forEach((key, version) -> {
+          List<String> parts = Splitter.on('/').splitToList(key);
+          votes.add(
+              new QueuedVote(
+                  Long.parseLong(parts.get(1)),
+                  Integer.parseInt(parts.get(2)),
+                  Long.parseLong(parts.get(3)),
+                  version));
+        });
     return votes;
   }
 
   private static LocalMutation.Builder newIndexMutation(QueuedVote vote) {
-    return LocalMutation.newBuilder().setKey(KEY_PREFIX + vote.projectId() + "/" + vote.number() + "/" + vote.userId());
+    return LocalMutation.newBuilder()
+        .setKey(KEY_PREFIX + vote.projectId() + "/" + vote.number() + "/" + vote.userId());
   }
 }

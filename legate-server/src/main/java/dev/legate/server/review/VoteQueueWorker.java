@@ -1,15 +1,16 @@
 package dev.legate.server.review;
 
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.core.review.ReviewView;
+import dev.legate.federation.Federation;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import dev.legate.cluster.concurrent.FailureIsolator;
-import dev.legate.federation.Federation;
-import io.micrometer.core.instrument.MeterRegistry;
-import dev.legate.cluster.concurrent.PeriodicTask;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.core.review.ReviewView;
-import dev.legate.cluster.SiteCluster;
+
 /** Sends the queued votes of the shards that this node leads, once their owners are reachable. */
 public final class VoteQueueWorker implements AutoCloseable {
   private static final int MAX_CONCURRENT_VOTE_COUNT = 16;
@@ -18,9 +19,11 @@ public final class VoteQueueWorker implements AutoCloseable {
   private final Federation federation;
   private final VoteQueue queue;
   private final FailureIsolator isolator;
-  private final PeriodicTask poller = new PeriodicTask("vote-queue", Duration.ofSeconds(1), this::sendVotes);
+  private final PeriodicTask poller =
+      new PeriodicTask("vote-queue", Duration.ofSeconds(1), this::sendVotes);
 
-  public VoteQueueWorker(SiteCluster cluster, Federation federation, VoteQueue queue, MeterRegistry meters) {
+  public VoteQueueWorker(
+      SiteCluster cluster, Federation federation, VoteQueue queue, MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
     this.queue = queue;
@@ -37,16 +40,19 @@ public final class VoteQueueWorker implements AutoCloseable {
   }
 
   private void sendVotes() {
-    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_VOTE_COUNT, Thread.ofVirtual().factory())) {
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(MAX_CONCURRENT_VOTE_COUNT, Thread.ofVirtual().factory())) {
       for (VoteQueue.QueuedVote vote : queue.listAllVotes()) {
-        String item = "a vote on review %d in project %d".formatted(vote.number(), vote.projectId());
+        String item =
+            "a vote on review %d in project %d".formatted(vote.number(), vote.projectId());
         executor.execute(() -> isolator.runTask(item, () -> sendIfDue(vote)));
       }
     }
   }
 
   private void sendIfDue(VoteQueue.QueuedVote vote) {
-    if (cluster.isLeader(cluster.locate(vote.projectId()).shardId()) && !isOwnerDisconnected(vote)) {
+    if (cluster.isLeader(cluster.locate(vote.projectId()).shardId())
+        && !isOwnerDisconnected(vote)) {
       queue.sendVote(vote);
     }
   }
@@ -54,7 +60,10 @@ public final class VoteQueueWorker implements AutoCloseable {
   private boolean isOwnerDisconnected(VoteQueue.QueuedVote vote) {
     try (ProjectHandle project = cluster.readStale(vote.projectId())) {
       ReviewView reviews = new ReviewView(project.view());
-      return reviews.findReview(vote.number()).filter(review -> !federation.isConnected(reviews.getOwner(review))).isPresent();
+      return reviews
+          .findReview(vote.number())
+          .filter(review -> !federation.isConnected(reviews.getOwner(review)))
+          .isPresent();
     }
   }
 }

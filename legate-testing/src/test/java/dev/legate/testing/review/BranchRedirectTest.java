@@ -1,14 +1,15 @@
 package dev.legate.testing.review;
 
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.legate.cli.client.RestClient;
-import dev.legate.testing.client.StockGit;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A branch gets a site name during a cut, and its intended name afterwards. */
 class BranchRedirectTest {
@@ -32,21 +33,33 @@ class BranchRedirectTest {
     fixture.cluster.cutLinkAndAwaitDetection();
     assertThat(git.tryRun("push", "origin", "topic").isSuccessful()).isFalse();
 
-    assertThat(git.run("push", "-o", "redirect", "origin", "topic").stderr()).contains("topic -> bangalore/topic");
+    assertThat(git.run("push", "-o", "redirect", "origin", "topic").stderr())
+        .contains("topic -> bangalore/topic");
     String tipId = git.commitFile("a.txt", "b\n", "Second");
-    assertThat(git.tryRun("push", "--atomic", "origin", "topic", "topic:bangalore/topic").stderr()).contains("two refs of this push");
+    assertThat(git.tryRun("push", "--atomic", "origin", "topic", "topic:bangalore/topic").stderr())
+        .contains("two refs of this push");
     git.run("push", "origin", "topic");
     git.run("commit", "--amend", "--message", "Rewritten");
-    assertThat(git.tryRun("push", "--force", "origin", "topic").stderr()).contains("only a fast-forward");
-    assertThat(git.listRemoteRefs("origin")).containsEntry(ACTUAL_REF, tipId).doesNotContainKey(REQUESTED_REF);
+    assertThat(git.tryRun("push", "--force", "origin", "topic").stderr())
+        .contains("only a fast-forward");
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry(ACTUAL_REF, tipId)
+        .doesNotContainKey(REQUESTED_REF);
     assertRefused(
-        api.send("POST", fixture.project.apiPath("/pulls"), Map.of("head", "topic", "base", "main", "title", "Topic")), 422, "bangalore/topic");
+        api.send(
+            "POST",
+            fixture.project.apiPath("/pulls"),
+            Map.of("head", "topic", "base", "main", "title", "Topic")),
+        422,
+        "bangalore/topic");
 
-    git.run("push", fixture.primary.remoteUrl(fixture.ben, fixture.project), "main:" + REQUESTED_REF);
+    git.run(
+        "push", fixture.primary.remoteUrl(fixture.ben, fixture.project), "main:" + REQUESTED_REF);
     fixture.cluster.healLink();
     fixture.cluster.awaitConvergence();
     for (String refspec : List.of("+topic", ":topic")) {
-      assertThat(git.tryRun("push", "origin", refspec).stderr()).contains("rejected", fixture.ben.login());
+      assertThat(git.tryRun("push", "origin", refspec).stderr())
+          .contains("rejected", fixture.ben.login());
     }
     git.run("push", "-o", "redirect.dismiss", "origin", "topic");
     git.run("push", "origin", ":topic");
@@ -60,7 +73,8 @@ class BranchRedirectTest {
 
     git.tryRun("push", "origin", "main:topic", "main:stable", "main:bangalore/own");
 
-    assertThat(git.listRemoteRefs("origin")).containsOnlyKeys("HEAD", "refs/heads/main", ACTUAL_REF, "refs/heads/bangalore/own");
+    assertThat(git.listRemoteRefs("origin"))
+        .containsOnlyKeys("HEAD", "refs/heads/main", ACTUAL_REF, "refs/heads/bangalore/own");
   }
 
   @Test
@@ -69,15 +83,29 @@ class BranchRedirectTest {
     fixture.approveReview(fixture.replica, fixture.ben, parent);
     fixture.cluster.awaitConvergence();
     git.commitFile("b.txt", "b\n", "Child");
-    int child = fixture.push(fixture.primary, "-o", "review.create", "-o", "review.target=bangalore/topic", "HEAD:refs/heads/frankfurt/child").getFirst();
+    int child =
+        fixture
+            .push(
+                fixture.primary,
+                "-o",
+                "review.create",
+                "-o",
+                "review.target=bangalore/topic",
+                "HEAD:refs/heads/frankfurt/child")
+            .getFirst();
     String path = fixture.project.apiPath("/branches/bangalore/topic/rename");
     assertRefused(api.send("POST", path, Map.of("new_name", "main")), 422, "already exists");
 
-    assertThat(api.post(path, Map.of("new_name", "topic")).path("name").asText()).isEqualTo("topic");
+    assertThat(api.post(path, Map.of("new_name", "topic")).path("name").asText())
+        .isEqualTo("topic");
 
-    assertThat(git.listRemoteRefs("origin")).containsKey(REQUESTED_REF).doesNotContainKey(ACTUAL_REF);
-    assertThat(api.get(fixture.formatPullPath(parent, "")).at("/head/ref").asText()).isEqualTo("topic");
-    assertThat(api.get(fixture.formatPullPath(child, "")).at("/base/ref").asText()).isEqualTo("topic");
+    assertThat(git.listRemoteRefs("origin"))
+        .containsKey(REQUESTED_REF)
+        .doesNotContainKey(ACTUAL_REF);
+    assertThat(api.get(fixture.formatPullPath(parent, "")).at("/head/ref").asText())
+        .isEqualTo("topic");
+    assertThat(api.get(fixture.formatPullPath(child, "")).at("/base/ref").asText())
+        .isEqualTo("topic");
     fixture.tryMerge(fixture.replica, parent, Map.of()).requireSuccess();
   }
 }

@@ -1,14 +1,15 @@
 package dev.legate.testing.review;
 
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.legate.testing.client.ProcessResult;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.client.ProcessResult;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class QueuedVoteTest {
   private final ReviewFixture fixture;
@@ -29,9 +30,15 @@ class QueuedVoteTest {
 
     for (int number : List.of(approved, vetoed, closed, revised)) {
       queueVote(number == vetoed ? "request-changes" : "approve", number);
-      fixture.replica.api(fixture.asha).put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+      fixture
+          .replica
+          .api(fixture.asha)
+          .put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
     }
-    fixture.primary.api(fixture.asha).patch(fixture.formatPullPath(closed, ""), Map.of("state", "closed"));
+    fixture
+        .primary
+        .api(fixture.asha)
+        .patch(fixture.formatPullPath(closed, ""), Map.of("state", "closed"));
     fixture.git.commitFile("revised", "unread\n", "Revise");
     fixture.push(fixture.primary, "HEAD");
     fixture.cluster.healLink();
@@ -48,11 +55,20 @@ class QueuedVoteTest {
   }
 
   private void queueVote(String command, int number) {
-    ProcessResult result = fixture.replica.runCli(fixture.ben, "review", command, Integer.toString(number), "--project", fixture.project.fullName());
+    ProcessResult result =
+        fixture.replica.runCli(
+            fixture.ben,
+            "review",
+            command,
+            Integer.toString(number),
+            "--project",
+            fixture.project.fullName());
     assertThat(result.requireSuccess().output()).contains("Queued");
   }
 
   private void awaitText(int number, String field, String expectedText) {
-    waitUntil(expectedText, () -> fixture.getReview(number, "").path(field).toString().contains(expectedText));
+    waitUntil(
+        expectedText,
+        () -> fixture.getReview(number, "").path(field).toString().contains(expectedText));
   }
 }

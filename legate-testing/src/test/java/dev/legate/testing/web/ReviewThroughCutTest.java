@@ -138,7 +138,7 @@ class ReviewThroughCutTest {
     page.locator("#review-menu").click();
     findField(page, "Approve").check();
     findButton(page, "Publish review").click();
- assertThat(page.locator("#review-menu")).containsText("queued vote");
+    assertThat(page.locator("#review-menu")).containsText("queued vote");
     page.reload();
     assertThat(page.locator("#review-menu")).containsText("queued vote");
   }

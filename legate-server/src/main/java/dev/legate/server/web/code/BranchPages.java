@@ -1,19 +1,19 @@
 package dev.legate.server.web.code;
 
-import dev.legate.server.http.AccessRule;
-import dev.legate.server.repository.BranchService;
-import java.io.IOException;
-import dev.legate.server.auth.Permission;
-import dev.legate.server.web.page.Urls;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
+import dev.legate.server.repository.BranchService;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
+import dev.legate.server.web.page.Urls;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ import org.eclipse.jgit.lib.Repository;
 /** The lists of branches and tags, with the site that owns each. */
 public final class BranchPages {
   private final BranchService branchService;
- private final PageRenderer pages;
+  private final PageRenderer pages;
 
   /** A branch or a tag. {@code isFinal} tells whether the primary has applied its last update. */
   public record RefRow(
@@ -38,20 +38,29 @@ public final class BranchPages {
       List<Review> reviews) {}
 
   public BranchPages(BranchService branchService, PageRenderer pages) {
- this.branchService = branchService;
+    this.branchService = branchService;
     this.pages = pages;
   }
 
   public void registerRoutes(CodeRoutes routes) {
     routes.get("/branches", (request, view, _) -> showRefs(request, view, Constants.R_HEADS));
-    routes.routes().post("/{owner}/{repo}/branches/rename", AccessRule.project(Permission.WRITE), this::renameBranch);
- routes.get("/tags", (request, view, _) -> showRefs(request, view, Constants.R_TAGS));
+    routes
+        .routes()
+        .post(
+            "/{owner}/{repo}/branches/rename",
+            AccessRule.project(Permission.WRITE),
+            this::renameBranch);
+    routes.get("/tags", (request, view, _) -> showRefs(request, view, Constants.R_TAGS));
     routes.get("/branch-options", (request, view, _) -> showOptions(request, view));
   }
 
   private void renameBranch(RequestContext request) throws IOException {
     Form form = Form.fromBody(request);
-    branchService.renameBranch(request.access(), form.getTrimmed("branch"), form.getTrimmed("new_name"), request.requestId());
+    branchService.renameBranch(
+        request.access(),
+        form.getTrimmed("branch"),
+        form.getTrimmed("new_name"),
+        request.requestId());
     pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
   }
 

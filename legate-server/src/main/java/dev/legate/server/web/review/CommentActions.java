@@ -131,7 +131,9 @@ public final class CommentActions {
         request.access(),
         getNumber(request),
         form.getText("body"),
-        form.getChoice("verdict", VERDICTS), form.getInt("revision"), /* mayQueue= */ true,
+        form.getChoice("verdict", VERDICTS),
+        form.getInt("revision"),
+        /* mayQueue= */ true,
         request.requestId());
   }
 
