@@ -1,5 +1,6 @@
 package dev.legate.storage.fetch;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -26,6 +27,7 @@ public record ObjectFilter(Set<Integer> types, long blobSizeLimit, long depthLim
   private static final int MAX_SPECIFICATION_LENGTH = 1000;
   private static final Pattern SPECIFICATION =
       Pattern.compile("(blob:none$|blob:limit=|tree:|object:type=|combine:)(.*)");
+  private static final Pattern LIMIT = Pattern.compile("[0-9]+[kmgKMG]?");
   private static final Map<String, Integer> TYPES_BY_NAME =
       Map.of(
           "commit", Constants.OBJ_COMMIT,
@@ -88,6 +90,7 @@ public record ObjectFilter(Set<Integer> types, long blobSizeLimit, long depthLim
   }
 
   private static long parseLimit(String value) {
+    checkArgument(LIMIT.matcher(value).matches(), "Not a limit: %s", value);
     return StringUtils.parseLongWithSuffix(value, /* positiveOnly= */ true);
   }
 
