@@ -26,7 +26,8 @@ The simulator evaluates a random command on two copies, once overtaking and once
 | A recall stands for a write of its lease row | 54 of 1,500 seeds, most of them because the answer also starts or ends a review's loan |
 | The receiver can answer all recalls after a batch of early records | An old recall released a grant that came later in the batch. The release did this too. A batch now ends with each handoff. |
 
-After these corrections, 3,000 seeds passed.
+After these corrections, 3,000 seeds passed. With the release's faults planted, the simulator fails 266 of 300 seeds if a
+push does not read the LFS objects, and 29 if a merge does not read its statuses.
 
 Treating every read as a reason to keep later writes behind it was rejected on paper: each review reads its target, so a
 merge would have waited for all uploads. Only reads of lease rows, and reads that a receiver repeats, count that way.

@@ -14,6 +14,7 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
+import java.util.Objects;
 
 /** One site as the protocol sees it: the real state machine over an in-memory store. */
 final class SimulatedSite {
@@ -25,6 +26,7 @@ final class SimulatedSite {
   private MemoryStore backup = new MemoryStore();
   private int incarnation;
   private boolean recovering;
+  private int traceHash;
 
   /** The store is also referenced by a copy or a backup, and must be copied before a write. */
   private boolean storeShared;
@@ -61,6 +63,10 @@ final class SimulatedSite {
     return view().log().getApplied();
   }
 
+  int traceHash() {
+    return traceHash;
+  }
+
   int getIncarnation() {
     return incarnation;
   }
@@ -77,6 +83,7 @@ final class SimulatedSite {
       storeShared = false;
     }
     buffer.writeTo(store);
+    traceHash = Objects.hash(traceHash, command.build(), outcome.result());
     return outcome;
   }
 

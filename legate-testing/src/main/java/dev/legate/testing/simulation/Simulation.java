@@ -72,6 +72,15 @@ public final class Simulation {
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
+    return simulate(seed).installation.ledger().getRecords().size();
+  }
+
+  /** Runs one seed, and returns for each site a hash of every command and result, in order. */
+  static List<Integer> hashTraces(long seed) {
+    return simulate(seed).installation.sites().stream().map(SimulatedSite::traceHash).toList();
+  }
+
+  private static Simulation simulate(long seed) {
     Simulation simulation = new Simulation(seed);
     try {
       simulation.runSteps();
@@ -81,7 +90,7 @@ public final class Simulation {
               .formatted(seed, simulation.timeMillis, simulation.disaster, e.getMessage()),
           e);
     }
-    return simulation.installation.ledger().getRecords().size();
+    return simulation;
   }
 
   private void runSteps() {

@@ -4,6 +4,8 @@ import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -20,6 +22,13 @@ class ArchitectureTest {
   private static final List<String> LAYERS =
       List.of("core", "storage", "cluster", "federation", "server", "cli", "testing");
 
+  /** What the simulator runs: the state machine and the replicator. */
+  private static final DescribedPredicate<JavaClass> DETERMINISTIC =
+      JavaClass.Predicates.resideInAPackage("dev.legate.core..")
+          .or(
+              nameMatching(
+                  ".*\\.federation\\.\\w+\\.(Replicator|ProjectStream|StreamContext|StreamProgress|Transfer|Batch|AdaptiveWindow)(\\$.*)?"));
+
   @Test
   void eachLayerDependsOnlyOnEarlierLayers() {
     for (int index = 0; index < LAYERS.size() - 1; index++) {
@@ -34,10 +43,9 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreHasNoIoOrThreads() {
+  void deterministicCodeHasNoIoOrThreads() {
     noClasses()
-        .that()
-        .resideInAPackage("dev.legate.core..")
+        .that(DETERMINISTIC)
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -55,10 +63,9 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreReadsNoClockAndNoRandomness() {
+  void deterministicCodeReadsNoClockAndNoRandomness() {
     noClasses()
-        .that()
-        .resideInAPackage("dev.legate.core..")
+        .that(DETERMINISTIC)
         .should()
         .callMethodWhere(
             target(nameMatching("currentTimeMillis|nanoTime|now|random|randomUUID|getenv")))

@@ -26,8 +26,11 @@ class SimulationTest {
   }
 
   @Test
-  void repeatsRunForSameSeed() {
-    assertThat(Simulation.run(7)).isEqualTo(Simulation.run(7));
+  void repeatsWholeTraceForSameSeed() {
+    LongStream.range(0, 16)
+        .parallel()
+        .forEach(
+            seed -> assertThat(Simulation.hashTraces(seed)).isEqualTo(Simulation.hashTraces(seed)));
   }
 
   @Test
