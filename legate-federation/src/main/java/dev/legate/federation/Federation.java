@@ -39,7 +39,7 @@ public interface Federation {
   void requireReadable();
 
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
-  SiteStatus status();
+  SiteStatus getStatus();
 
   /** Returns the smallest reserves among the projects on this node that had reviews recently. */
   List<NumberReserve> listLowestReserves(int limit);

@@ -148,7 +148,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public SiteStatus status() {
+  public SiteStatus getStatus() {
     return monitor.getStatus();
   }
 
@@ -270,8 +270,8 @@ public final class FederationNode implements Federation, AutoCloseable {
     return Command.newBuilder().setProjectId(projectId).setRequestId(requestId).build();
   }
 
-  /** The kinds that write no record of this site are numbered from {@code apply_record} on. */
+  /** Returns whether {@code command} changes only data that never leaves this site. */
   private static boolean isSiteLocal(Command command) {
-    return command.getKindCase().getNumber() >= Command.APPLY_RECORD_FIELD_NUMBER;
+    return command.hasLocalWrite() || command.hasPurgeProject() || command.hasClearStreamFault();
   }
 }

@@ -19,7 +19,6 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
-import java.util.List;
 
 /**
  * Gives a scope to a site in all projects at once. A project gets a row for it only when somebody
@@ -104,14 +103,18 @@ public final class Delegations {
             < Math.max(
                 getFence(project, incarnation),
                 getFence(new Tables(project.reader(), ShardView.SHARD_TABLES_ID), incarnation))) {
-      throw RefusedException.forRequiredLeases(
-          List.of(), "a branch prefix was delegated during the request; try again");
+      throw new RefusedException(
+          Refusal.newBuilder()
+              .setCode(Code.LEASE_REQUIRED)
+              .setDetail(Refusal.Detail.DELEGATION_CHANGED)
+              .setMessage("a branch prefix was delegated during the request; try again")
+              .build());
     }
   }
 
   /** Returns whether {@code refusal} comes from {@link #requireCurrentVersion}. */
   public static boolean isOutdated(Refusal refusal) {
-    return refusal.getCode() == Code.LEASE_REQUIRED && refusal.getRequiredScopesCount() == 0;
+    return refusal.getDetail() == Refusal.Detail.DELEGATION_CHANGED;
   }
 
   /** Stores the shard's fences in a project that is about to move to another shard. */

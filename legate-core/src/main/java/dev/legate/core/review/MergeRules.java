@@ -20,8 +20,6 @@ import java.util.stream.Collectors;
  * commits the merge all evaluate these same rules.
  */
 public final class MergeRules {
-  private static final String BLOCKED_SUBJECT = "merge rules";
-  private static final String CONFLICT_SUBJECT = "merge conflict";
 
   private MergeRules() {}
 
@@ -78,12 +76,12 @@ public final class MergeRules {
 
   /** Returns whether {@code refusal} is due to any {@link MergeBlocker}. */
   public static boolean isBlocked(Refusal refusal) {
-    return refusal.getSubject().equals(BLOCKED_SUBJECT) || isConflict(refusal);
+    return refusal.getDetail() == Refusal.Detail.MERGE_RULE || isConflict(refusal);
   }
 
   /** Returns whether {@code refusal} is due to a conflict, which waiting does not resolve. */
   public static boolean isConflict(Refusal refusal) {
-    return refusal.getSubject().equals(CONFLICT_SUBJECT);
+    return refusal.getDetail() == Refusal.Detail.MERGE_CONFLICT;
   }
 
   public static void requireNoBlockers(Review review, List<MergeBlocker> blockers) {
@@ -97,10 +95,10 @@ public final class MergeRules {
     return new RefusedException(
         Refusal.newBuilder()
             .setCode(Code.CONFLICT)
-            .setSubject(
+            .setDetail(
                 blockers.stream().anyMatch(blocker -> blocker.kind() == Kind.CONFLICT)
-                    ? CONFLICT_SUBJECT
-                    : BLOCKED_SUBJECT)
+                    ? Refusal.Detail.MERGE_CONFLICT
+                    : Refusal.Detail.MERGE_RULE)
             .setMessage("review #%d cannot be merged: %s".formatted(review.getNumber(), reasons))
             .build());
   }

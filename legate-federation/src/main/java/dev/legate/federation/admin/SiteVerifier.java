@@ -32,7 +32,7 @@ public final class SiteVerifier {
   private static final Duration HANDSHAKE_INTERVAL = Duration.ofHours(1);
 
   /** The outcome of comparing one project. */
-  public enum Verdict {
+  public enum DigestComparison {
     /** Both sites have the same records and the same refs. */
     EQUAL,
     /** Records are on their way, so the refs cannot be compared now. */
@@ -45,8 +45,8 @@ public final class SiteVerifier {
     STALLED
   }
 
-  /** The verdict on one project, with the reason if it is stopped or stalled. */
-  public record Result(long projectId, Verdict verdict, String reason) {}
+  /** The comparison on one project, with the reason if it is stopped or stalled. */
+  public record Result(long projectId, DigestComparison comparison, String reason) {}
 
   /** A handshake that covered all projects while the link had been up since a certain time. */
   private record Handshake(Instant connectedSince, Deadline expiry) {}
@@ -118,19 +118,21 @@ public final class SiteVerifier {
     Map<Long, String> stalls = scanRefs ? monitor.listStalls(peer) : Map.of();
     for (DigestPair pair : digests.compare(peer, projectIds, scanRefs)) {
       long projectId = pair.getProjectId();
-      Verdict verdict = judge(pair);
+      DigestComparison comparison = compareDigests(pair);
       results.add(
           Optional.ofNullable(stalls.get(projectId))
               .or(() -> pair.remoteStall().map(reason -> "at %s: %s".formatted(peer, reason)))
-              .filter(_ -> verdict == Verdict.IN_TRANSIT || verdict == Verdict.EQUAL)
-              .map(reason -> new Result(projectId, Verdict.STALLED, reason))
-              .orElseGet(() -> new Result(projectId, verdict, pair.getStreamFault())));
-      if (verdict == Verdict.DIFFERENT && differentProjects.add(Map.entry(peer, projectId))) {
+              .filter(_ ->
+                  comparison == DigestComparison.IN_TRANSIT || comparison == DigestComparison.EQUAL)
+              .map(reason -> new Result(projectId, DigestComparison.STALLED, reason))
+              .orElseGet(() -> new Result(projectId, comparison, pair.getStreamFault())));
+      if (comparison == DigestComparison.DIFFERENT
+          && differentProjects.add(Map.entry(peer, projectId))) {
         logger.error(
             "Project {} has the same records as at site {}, but different refs", projectId, peer);
-      } else if (verdict == Verdict.EQUAL && scanRefs) {
+      } else if (comparison == DigestComparison.EQUAL && scanRefs) {
         differentProjects.remove(Map.entry(peer, projectId));
-      } else if (verdict == Verdict.IN_TRANSIT && pair.hasLostRecords()) {
+      } else if (comparison == DigestComparison.IN_TRANSIT && pair.hasLostRecords()) {
         rolledBackIds.add(projectId);
       }
     }
@@ -146,15 +148,15 @@ public final class SiteVerifier {
     return results;
   }
 
-  private static Verdict judge(DigestPair pair) {
+  private static DigestComparison compareDigests(DigestPair pair) {
     if (!pair.getStreamFault().isEmpty()) {
-      return Verdict.STOPPED;
+      return DigestComparison.STOPPED;
     }
     if (!pair.local().getApplied().equals(pair.remote().getApplied())) {
-      return Verdict.IN_TRANSIT;
+      return DigestComparison.IN_TRANSIT;
     }
     return pair.local().getRefChecksum().equals(pair.remote().getRefChecksum())
-        ? Verdict.EQUAL
-        : Verdict.DIFFERENT;
+        ? DigestComparison.EQUAL
+        : DigestComparison.DIFFERENT;
   }
 }

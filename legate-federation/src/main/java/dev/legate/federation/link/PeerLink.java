@@ -172,7 +172,7 @@ public final class PeerLink {
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
   }
 
-  void rememberHolder(long projectId, String nodeName) {
+  void cacheReplicaNode(long projectId, String nodeName) {
     holdersByProject.put(projectId, nodeName);
   }
 

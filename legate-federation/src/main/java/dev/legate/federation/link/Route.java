@@ -59,7 +59,7 @@ public final class Route {
               .formatted(link.peer(), response.getIncarnation()));
     }
     if (!response.getNode().equals(node.name())) {
-      link.rememberHolder(projectId, response.getNode());
+      link.cacheReplicaNode(projectId, response.getNode());
     }
     return Messages.parse(method.responseParser(), response.getBody());
   }

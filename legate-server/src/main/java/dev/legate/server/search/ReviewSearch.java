@@ -135,11 +135,11 @@ public final class ReviewSearch {
     return shards.stream()
         .filter(shard -> shard.shardId() != SiteCluster.METADATA_SHARD_ID)
         .gather(
-            Gatherers.mapConcurrent(shards.size(), shard -> askShard(principal, shard, request)))
+            Gatherers.mapConcurrent(shards.size(), shard -> queryShard(principal, shard, request)))
         .toList();
   }
 
-  private Optional<ShardSearchResponse> askShard(
+  private Optional<ShardSearchResponse> queryShard(
       Principal principal, ShardLocation shard, ShardSearchRequest template) {
     ShardSearchRequest request = template.toBuilder().setShardId(shard.shardId()).build();
     return new ShardQuery<>(cluster, SEARCH_SHARD)

@@ -56,7 +56,7 @@ final class SiteRoutes {
   }
 
   private void getStatus(RequestContext request) {
-    SiteStatus status = federation.status();
+    SiteStatus status = federation.getStatus();
     ObjectNode json =
         Json.object()
             .put("site", status.site())
@@ -152,7 +152,7 @@ final class SiteRoutes {
       json.addObject()
           .put("id", result.projectId())
           .put("project", getProjectName(result.projectId()))
-          .put("result", result.verdict().name().toLowerCase(Locale.ROOT))
+          .put("result", result.comparison().name().toLowerCase(Locale.ROOT))
           .put("reason", Strings.emptyToNull(result.reason()));
     }
     request.respond(json);

@@ -56,7 +56,7 @@ public final class SitePages {
     parameters.put("catalog", catalog.view());
     parameters.put("projects", findProjects(Form.fromQuery(request).getFilter("q")));
     try {
-      SiteStatus status = federation.status();
+      SiteStatus status = federation.getStatus();
       List<Sample> samples = history.listSamples(status);
       parameters.put("status", status);
       parameters.put(

@@ -56,7 +56,7 @@ public final class StatusHistory implements AutoCloseable {
 
   private void takeSample() {
     try {
-      Sample sample = new Sample(clock.instant(), federation.status().peers());
+      Sample sample = new Sample(clock.instant(), federation.getStatus().peers());
       synchronized (this) {
         samples.add(sample);
       }
