@@ -21,6 +21,7 @@ import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
+import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
@@ -58,6 +59,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
             KindCase.INSTALL_SNAPSHOT,
+            KindCase.PLACEMENT_STEP,
             KindCase.RETIRE_SITE));
   }
 
@@ -183,6 +185,15 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.getGrantLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
       measure(command -> command.getRecallScopesBuilder().addScopes(SCOPE));
       measure(command -> command.getPlaceScopesBuilder().addScopes(SCOPE));
+      Delegation delegation =
+          Delegation.newBuilder()
+              .setScope(SCOPE + "3")
+              .setSite(frankfurt.name)
+              .setVersion(1)
+              .build();
+      measure(command -> command.getUpdateDelegationsBuilder().addDelegations(delegation));
+      measure(command -> command.getClaimScopesBuilder().addDelegations(delegation));
+      measure(command -> command.setFenceDelegations(1));
       measure(
           command -> command.getLendLeaseBuilder().setScope(SCOPE + "2").setSite(bangalore.name));
       measure(bangalore, Command.newBuilder().setReleaseScope(SCOPE + "2"));

@@ -8,12 +8,14 @@ import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Derives where each lease belongs from the accepted commands, independently of the state machine.
@@ -45,7 +47,7 @@ final class LeaseLedger {
             new RowVersion(row.getScope(), row.getEpoch(), row.getSite()),
             permanent || row.getClaimed()
                 ? getHomeSite(row)
-                : getExpectedOwner(row.getScope(), row.getEpoch() - 1, record.getOrigin()));
+                : getExpectedOwner(view, row.getScope(), row.getEpoch() - 1, record.getOrigin()));
       }
     }
   }
@@ -68,7 +70,8 @@ final class LeaseLedger {
             "",
             row -> {
               ownersByScope.put(
-                  row.getScope(), getExpectedOwner(row.getScope(), row.getEpoch(), row.getSite()));
+                  row.getScope(),
+                  getExpectedOwner(view, row.getScope(), row.getEpoch(), row.getSite()));
               return true;
             });
     for (LeasePin pin : view.leases().listPins()) {
@@ -105,8 +108,17 @@ final class LeaseLedger {
     return row.getClaimed() && !row.getHomeSite().isEmpty() ? row.getHomeSite() : row.getSite();
   }
 
-  private String getExpectedOwner(String scope, long epoch, String site) {
-    return expectedOwners.getOrDefault(new RowVersion(scope, epoch, site), site);
+  /** The row of a retired site counts as the primary's, without a new epoch. */
+  private String getExpectedOwner(ProjectView view, String scope, long epoch, String site) {
+    Stream<String> retiredSites =
+        view.state().getSitesList().stream()
+            .filter(member -> member.getRetired() && site.equals(view.state().getPrimary()))
+            .map(SiteState::getName);
+    return Stream.concat(Stream.of(site), retiredSites)
+        .flatMap(
+            holder -> Stream.ofNullable(expectedOwners.get(new RowVersion(scope, epoch, holder))))
+        .findFirst()
+        .orElse(site);
   }
 
   private static boolean isPinnedToOwner(ProjectView view, Lease row) {
