@@ -319,14 +319,19 @@ final class ProjectStream {
         });
   }
 
-  private void fail(String reason) {
-    context.progress().recordFailure(projectId, reason);
+  /** Starts again from the acknowledged position, and ignores the replies that are still due. */
+  void restart() {
     attempt++;
     planned.clear();
     plannedEnd = VersionVector.getDefaultInstance();
     inFlightCount = 0;
     blocked = false;
     exclusiveRequest = null;
+  }
+
+  private void fail(String reason) {
+    context.progress().recordFailure(projectId, reason);
+    restart();
     retryMillis = context.nowMillis() + retryDelayMillis;
     retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
   }

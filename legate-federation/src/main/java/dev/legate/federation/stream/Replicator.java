@@ -101,6 +101,18 @@ public final class Replicator {
     window.setLinkQueueing(queueing);
   }
 
+  /** Forgets what the peer has answered, because it may come back from a backup. */
+  public void recordDisconnection() {
+    context.discardAcknowledgements();
+    entries
+        .values()
+        .forEach(entry -> {
+          entry.stream.restart();
+          List.of(paused, live, urgent).forEach(queue -> queue.remove(entry));
+          backlog.add(entry);
+        });
+  }
+
   /** Reports that a commit has just appended records from {@code position} on. */
   public void recordAppend(long projectId, long position) {
     markChanged(projectId).recordAppend(position);

@@ -78,14 +78,19 @@ final class ReplicatorDriver implements Replicator.Environment {
   /** Returns when {@code active} is false. Nothing is sent unless {@code sending} is true. */
   void run(BooleanSupplier active, BooleanSupplier sending) {
     try (effects) {
+      boolean wasSending = false;
       while (active.getAsBoolean()) {
         long waitMillis = MAX_WAIT_MILLIS;
         if (link.isConnected() && sending.getAsBoolean()) {
+          wasSending = true;
           replicator.updateLink(
               link.flowControl().getCreditBytesPerSecond(), link.flowControl().isLinkQueueing());
           replicator.poll().forEach(this::startRequest);
           waitMillis =
               Math.min(waitMillis, replicator.getNextPollMillis() - uptime.elapsed().toMillis());
+        } else if (wasSending) {
+          wasSending = false;
+          replicator.recordDisconnection();
         }
         runEvents(waitMillis);
       }

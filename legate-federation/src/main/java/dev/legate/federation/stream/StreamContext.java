@@ -76,6 +76,10 @@ final class StreamContext {
     unstoredAcknowledgements.remove(projectId);
   }
 
+  void discardAcknowledgements() {
+    unstoredAcknowledgements.clear();
+  }
+
   boolean hasUnstoredAcknowledgements() {
     return !unstoredAcknowledgements.isEmpty();
   }

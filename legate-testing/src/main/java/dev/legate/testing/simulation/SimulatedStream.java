@@ -73,6 +73,10 @@ final class SimulatedStream implements Replicator.Environment {
         || sender.view().log().getOutbox(receiver.name()).getPendingRecords() > 0;
   }
 
+  void recordDisconnection() {
+    replicator.recordDisconnection();
+  }
+
   @Override
   public void readLog(long projectId, Consumer<LogView> reader) {
     reader.accept(sender.view().log());

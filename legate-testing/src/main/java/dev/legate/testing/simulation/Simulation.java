@@ -267,6 +267,10 @@ public final class Simulation {
     if (random.nextInt(3) == 0 && restoreCount++ < MAX_RESTORE_COUNT) {
       crash(site);
       network.dropMessages(site);
+      // A restore takes far longer than the peers need to notice that the link is down.
+      installation
+          .listPeers(site)
+          .forEach(peer -> getStream(new SimulatedNetwork.Route(peer, site)).recordDisconnection());
       installation.restoreBackup(site);
       if (timeMillis % 2 == 0) {
         installation.grantNumbersIfRestored(site);
