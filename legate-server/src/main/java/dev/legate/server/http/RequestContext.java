@@ -10,6 +10,8 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
@@ -180,10 +182,12 @@ public final class RequestContext {
     var buffer = new ResponseBuffer(task.newReservation());
     try {
       writer.writeTo(buffer);
-    } catch (IOException e) {
-      // Jackson wraps a refusal of the buffer.
-      Throwables.throwIfUnchecked(Throwables.getRootCause(e));
-      throw new UncheckedIOException(e);
+    } catch (IOException | RuntimeException e) {
+      // Jackson and the template engine wrap a refusal of the buffer.
+      Throwables.throwIfInstanceOf(Throwables.getRootCause(e), RefusedException.class);
+      Throwables.throwIfInstanceOf(Throwables.getRootCause(e), OutcomeUnknownException.class);
+      Throwables.throwIfUnchecked(e);
+      throw new IllegalStateException("Cannot render the response", e);
     }
     http.result(buffer.openContent());
   }

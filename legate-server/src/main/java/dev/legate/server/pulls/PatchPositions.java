@@ -1,12 +1,14 @@
 package dev.legate.server.pulls;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.CommentAnchor.Side;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.diff.FileDiff;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,8 @@ final class PatchPositions {
   private static final Pattern HUNK_HEADER = Pattern.compile("@@ -(\\d+)\\S* \\+(\\d+)");
   private static final int MAX_EXCERPT_LINE_COUNT = 100;
   private static final int MAX_EXCERPT_LINE_LENGTH = 500;
+  private static final int MAX_CHANGED_LINE_COUNT = 100_000;
+  private static final long HEAP_BYTES_PER_ROW = 80;
 
   /** A line number is 0 on a side that lacks the line. */
   private record Row(String text, int oldLine, int newLine, int headerPosition) {}
@@ -47,16 +51,23 @@ final class PatchPositions {
     }
   }
 
-  /** Reads the patch of {@code path}, which is empty if the revision changes no text there. */
+  /**
+   * Reads the patch of {@code path}, which is empty if the revision changes no text there, or too
+   * much.
+   */
   static PatchPositions read(ObjectReader reader, DiffService diffs, CommitRange range, String path)
       throws IOException {
     Optional<FileDiff> file =
         diffs
             .diffCommits(reader, range)
             .findFile(path)
-            .filter(found -> found.content() == FileDiff.Content.TEXT);
-    return new PatchPositions(
-        file.isEmpty() ? "" : diffs.readText(reader, file.get()).formatPatch());
+            .filter(found -> found.content() == FileDiff.Content.TEXT)
+            .filter(found -> found.additions() + found.deletions() <= MAX_CHANGED_LINE_COUNT);
+    String patch = file.isEmpty() ? "" : diffs.readText(reader, file.get()).formatPatch();
+    ReaderMemory.getWorkingSet(reader)
+        .reserveResult(
+            2L * patch.length() + HEAP_BYTES_PER_ROW * CharMatcher.is('\n').countIn(patch));
+    return new PatchPositions(patch);
   }
 
   OptionalInt findPosition(Side side, int line) {

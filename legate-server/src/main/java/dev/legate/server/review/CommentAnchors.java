@@ -1,5 +1,8 @@
 package dev.legate.server.review;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.CommentAnchor.Side;
@@ -12,10 +15,7 @@ import dev.legate.server.diff.FileDiff;
 import dev.legate.server.diff.LinePosition;
 import dev.legate.server.diff.TreeDiff;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -122,9 +122,9 @@ public final class CommentAnchors {
         start.get().changed() || end.changed() || end.line() - start.get().line() != lastOffset;
     if (!outdated && lastOffset > 1) {
       outdated =
-          !readLines(reader, file, anchor.getStartLine(), anchor.getLine())
+          !hashLines(reader, file, anchor.getStartLine(), anchor.getLine())
               .equals(
-                  readLines(
+                  hashLines(
                       reader,
                       new FileVersion(targetId, end.path()),
                       start.get().line(),
@@ -134,13 +134,16 @@ public final class CommentAnchors {
         path, anchor.getSide(), Math.min(start.get().line(), end.line()), end.line(), outdated);
   }
 
-  private static Optional<List<ByteBuffer>> readLines(
+  private static Optional<HashCode> hashLines(
       ObjectReader reader, FileVersion file, int startLine, int endLine) throws IOException {
     return TreeFiles.readText(reader, file.commitId(), file.path())
-        .map(text ->
-            IntStream.range(startLine - 1, Math.min(endLine, text.size()))
-                .mapToObj(text::getRawString)
-                .toList());
+        .map(text -> {
+          Hasher hasher = Hashing.sha256().newHasher();
+          for (int index = startLine - 1; index < Math.min(endLine, text.size()); index++) {
+            hasher.putBytes(text.getRawString(index)).putByte((byte) '\n');
+          }
+          return hasher.hash();
+        });
   }
 
   private Optional<Integer> countLines(

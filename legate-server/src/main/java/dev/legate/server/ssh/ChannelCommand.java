@@ -67,7 +67,8 @@ final class ChannelCommand implements Command {
 
   @Override
   public void start(ChannelSession channel, Environment environment) {
-    String protocol = environment.getEnv().getOrDefault("GIT_PROTOCOL", "");
+    String protocol =
+        environment.getEnv().getOrDefault(BoundedChannelSession.PROTOCOL_VARIABLE, "");
     executor.execute(() -> run(channel, protocol));
   }
 

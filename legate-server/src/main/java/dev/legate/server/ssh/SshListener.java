@@ -33,7 +33,6 @@ import org.apache.sshd.server.ServerBuilder;
 import org.apache.sshd.server.SshServer;
 import org.apache.sshd.server.auth.pubkey.UserAuthPublicKeyFactory;
 import org.apache.sshd.server.channel.ChannelSession;
-import org.apache.sshd.server.channel.ChannelSessionFactory;
 import org.apache.sshd.server.forward.RejectAllForwardingFilter;
 
 /** Accepts SSH connections: public keys only, any user name, no shell and no forwarding. */
@@ -63,7 +62,7 @@ final class SshListener implements Closeable {
     // SSHD calls this again right before it verifies a signature, so the last key is the proven
     // one.
     server.setPublickeyAuthenticator((_, key, session) -> acceptKey(authenticator, key, session));
-    server.setChannelFactories(List.of(ChannelSessionFactory.INSTANCE));
+    server.setChannelFactories(List.of(BoundedChannelSession.FACTORY));
     server.setForwardingFilter(RejectAllForwardingFilter.INSTANCE);
     server.setCommandFactory(this::createCommand);
     server.setShellFactory(channel -> createCommand(channel, ""));

@@ -1,0 +1,126 @@
+package dev.legate.testing.overload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+
+import com.google.common.base.Strings;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.TreeFormatter;
+
+/** Branches that each take one property of a Git history to its limit. */
+final class LargeHistory {
+  /** Every branch has this path. */
+  static final String PATH = "README.md";
+
+  /** Multiplies the numbers of large files and commits. */
+  private static final int SCALE = Integer.getInteger("overload.scale", 1);
+
+  private static final int MAX_OBJECT_BYTES = (8 << 20) - 1000;
+  private static final int MAX_TEXT_BYTES = 4 << 20;
+
+  /** The blob or tree at {@link #PATH}, by branch. */
+  final Map<String, ObjectId> contentIds = new LinkedHashMap<>();
+
+  final Map<String, ObjectId> tips = new LinkedHashMap<>();
+
+  private final SmartHttpClient remote;
+  final ObjectId base;
+  private PackBuilder pack = PackBuilder.createCompressing();
+
+  /** Pushes the branches, and {@code main} as their parent. */
+  LargeHistory(SmartHttpClient remote) throws IOException {
+    this.remote = remote;
+    ObjectId file = addBlob("a\n\nb\n");
+    ObjectId root = addRoot(FileMode.REGULAR_FILE, file);
+    base = addCommit(root, List.of(), "Start");
+    pushRefs(List.of("main"), base);
+
+    byte[] binary = new byte[7 << 20];
+    new Random(1).nextBytes(binary);
+    pushBranch("small", FileMode.REGULAR_FILE, addBlob("c\n"));
+    pushBranch("binary", FileMode.REGULAR_FILE, pack.addObject(OBJ_BLOB, binary));
+    pushBranch("lines", FileMode.REGULAR_FILE, addBlob("\n".repeat(MAX_TEXT_BYTES)));
+    pushBranch("markup", FileMode.REGULAR_FILE, addBlob(("<".repeat(80) + "\n").repeat(50_000)));
+    pushBranch("links", FileMode.REGULAR_FILE, addBlob(LargeProject.EXPANDING_MARKDOWN));
+    pushBranch(
+        "files",
+        FileMode.TREE,
+        addTree(4 * SCALE, 3, FileMode.REGULAR_FILE, addBlob("x".repeat(MAX_TEXT_BYTES))));
+    pushBranch(
+        "wide", FileMode.TREE, addTree(MAX_OBJECT_BYTES / 34, 6, FileMode.REGULAR_FILE, file));
+    pushBranch("paths", FileMode.TREE, nestTree(root, /* depth= */ 9, /* width= */ 10));
+    pushBranch(
+        "deep",
+        FileMode.TREE,
+        nestTree(
+            addTree(20_000, 6, FileMode.REGULAR_FILE, file), /* depth= */ 500, /* width= */ 1));
+    pushCommits("messages", 2 * SCALE, "x".repeat(MAX_OBJECT_BYTES));
+    pushCommits("commits", 300 * SCALE, "x".repeat(10_000));
+    for (int start = 0; start < 10_000; start += 1000) {
+      pushRefs(
+          IntStream.range(start, start + 1000).mapToObj("many/%0200d"::formatted).toList(), base);
+    }
+  }
+
+  private void pushBranch(String name, FileMode mode, ObjectId content) throws IOException {
+    contentIds.put(name, content);
+    tips.put(name, addCommit(addRoot(mode, content), List.of(base), name));
+    pushRefs(List.of(name), tips.get(name));
+  }
+
+  private void pushCommits(String name, int count, String message) throws IOException {
+    contentIds.put(name, addBlob(name));
+    ObjectId root = addRoot(FileMode.REGULAR_FILE, contentIds.get(name));
+    ObjectId tip = base;
+    for (int index = 0; index < count; index++) {
+      tip = addCommit(root, List.of(tip), message);
+    }
+    tips.put(name, tip);
+    pushRefs(List.of(name), tip);
+  }
+
+  private void pushRefs(List<String> branches, ObjectId tip) throws IOException {
+    List<RefCommand> commands =
+        branches.stream().map(name -> RefCommand.create("refs/heads/" + name, tip)).toList();
+    remote.push(commands, /* isAtomic= */ false, pack.build(), List.of()).requireAcknowledged();
+    pack = PackBuilder.createCompressing();
+  }
+
+  private ObjectId addBlob(String text) {
+    return pack.addObject(OBJ_BLOB, text.getBytes(UTF_8));
+  }
+
+  private ObjectId addRoot(FileMode mode, ObjectId content) {
+    var tree = new TreeFormatter();
+    tree.append(PATH, mode, content);
+    return pack.addObject(OBJ_TREE, tree.toByteArray());
+  }
+
+  private ObjectId nestTree(ObjectId leaf, int depth, int width) {
+    return depth == 0 ? leaf : addTree(width, 30, FileMode.TREE, nestTree(leaf, depth - 1, width));
+  }
+
+  private ObjectId addTree(int entryCount, int nameLength, FileMode mode, ObjectId content) {
+    var tree = new TreeFormatter();
+    for (int index = 0; index < entryCount; index++) {
+      tree.append(Strings.padStart(Integer.toString(index), nameLength, '0'), mode, content);
+    }
+    return pack.addObject(OBJ_TREE, tree.toByteArray());
+  }
+
+  private ObjectId addCommit(ObjectId tree, List<ObjectId> parents, String message) {
+    return SyntheticCommit.addCommit(pack, tree, parents, message);
+  }
+}
