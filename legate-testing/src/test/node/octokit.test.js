@@ -175,8 +175,9 @@ test("refuses protection options that would not be enforced", async () => {
       required_pull_request_reviews: null,
       enforce_admins: true,
       restrictions: null,
+      lock_branch: true,
     }),
-    { status: 422, message: /enforce_admins, strict/ },
+    { status: 422, message: /lock_branch/ },
   );
 });
 

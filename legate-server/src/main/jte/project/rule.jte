@@ -16,6 +16,9 @@
     @else
       <p class="muted">Matches ${String.join(", ", matches.names())}${matches.truncated() ? " and more" : ""}.</p>
     @endif
+    @if(rule.getRestrictMergers())
+      <p class="muted">Only administrators and the users and teams in this rule's <code>restrictions</code> may merge. The API changes that list.</p>
+    @endif
     @template.ui.originals(SettingsPages.toFormValues(rule))
     <input type="hidden" name="pattern" value="${rule.getPattern()}">
   @else
@@ -29,6 +32,10 @@
       <label class="field">Required approvals <input type="number" name="required_approvals" min="0" value="${rule.getRequiredApprovals()}" required></label>
       <label class="choice"><input type="checkbox" name="require_code_owners" checked="${rule.getRequireCodeOwners()}">Require approval from CODEOWNERS</label>
       <label class="choice"><input type="checkbox" name="allow_contributor_approvals" checked="${rule.getAllowContributorApprovals()}">Count approvals from users who pushed code to the review</label>
+      <label class="choice"><input type="checkbox" name="require_up_to_date" checked="${rule.getRequireUpToDate()}">Require the review to include all changes of the target</label>
+      <label class="choice"><input type="checkbox" name="require_resolved_threads" checked="${rule.getRequireResolvedThreads()}">Require all threads to be resolved</label>
+      <label class="choice"><input type="checkbox" name="require_linear_history" checked="${rule.getRequireLinearHistory()}">Allow no merge commits</label>
+      <label class="choice"><input type="checkbox" name="enforce_admins" checked="${rule.getEnforceAdmins()}">Allow no direct pushes by administrators</label>
     </div>
     <label class="field">Required statuses <textarea name="required_statuses" placeholder="One context on each line">${String.join("\n", rule.getRequiredStatusesList())}</textarea></label>
     <label class="field">Who may report them <textarea name="status_reporters" placeholder="One pair on each line, such as ci/build @jenkins">${SettingsPages.formatReporters(rule)}</textarea></label>

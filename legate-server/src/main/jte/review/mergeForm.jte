@@ -1,7 +1,12 @@
+@import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
+@import static dev.legate.server.web.page.Formats.formatSentence
+@import dev.legate.core.proto.MergeMethod
 @import dev.legate.core.proto.Review
+@import dev.legate.core.review.MergeBlocker
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.merge.MergeCheck
+@import dev.legate.server.merge.MergeMethods
 @import dev.legate.server.merge.MergeService
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.review.ReviewContext
@@ -26,15 +31,18 @@
       @else
         <button class="button primary" disabled="${!check.isMergeable()}">@template.ui.icon("merge") Merge</button>
       @endif
+      @if(check.hasBlocker(MergeBlocker.Kind.BEHIND))
+        <button class="button" formaction="${context.url()}/update-branch">Update from ${review.getTargetBranch()}</button>
+      @endif
       @if(!check.isMergeable() && context.reviews().listAutoMerges(review).isEmpty())
         <button class="button" formaction="${context.url()}/auto-merge">Merge when ready</button>
       @endif
     @endif
   </span>
   <select name="merge_method" aria-label="Merge method">
-    <option value="merge">Merge commit</option>
-    <option value="squash">Squash</option>
-    <option value="rebase">Rebase</option>
+    @for(var method : MergeMethods.listAllowed(page.access().project(), check.rule()))
+      <option value="${formatConstant(method)}">${method == MergeMethod.MERGE ? "Merge commit" : formatSentence(formatConstant(method))}</option>
+    @endfor
   </select>
   @if(Reviews.followsBranch(review))
     <label class="choice"><input type="checkbox" name="delete_source_branch" value="true" checked="${review.getDeleteSourceBranch()}">Delete the branch</label>

@@ -64,6 +64,7 @@ final class ProjectHandler {
     if (update.hasTopics()) {
       project.clearTopics().addAllTopics(update.getTopics().getNamesList());
     }
+    updateMergeMethods(project, update);
     if (update.hasLifecycle()) {
       checkTransition(previous, update.getLifecycle());
       project.setLifecycle(update.getLifecycle());
@@ -147,12 +148,29 @@ final class ProjectHandler {
           Code.INVALID, "a project has at most %d topics".formatted(MAX_TOPIC_COUNT));
     }
     project.getTopicsList().forEach(CatalogNames::checkTopic);
+    if (project.getMergeCommitDisabled()
+        && project.getSquashDisabled()
+        && project.getRebaseDisabled()) {
+      throw new RefusedException(Code.INVALID, "a project must allow at least one merge method");
+    }
     requireAbsent(
         catalog
             .findProject(project.getOwnerLogin(), project.getName())
             .filter(other -> other.getId() != project.getId() && !project.getPurged()),
         "project " + CatalogNames.formatFullName(project));
     transaction.put(CatalogChange.newBuilder().setProject(project));
+  }
+
+  private static void updateMergeMethods(Project.Builder project, UpdateProject update) {
+    if (update.hasAllowMergeCommit()) {
+      project.setMergeCommitDisabled(!update.getAllowMergeCommit());
+    }
+    if (update.hasAllowSquash()) {
+      project.setSquashDisabled(!update.getAllowSquash());
+    }
+    if (update.hasAllowRebase()) {
+      project.setRebaseDisabled(!update.getAllowRebase());
+    }
   }
 
   private static void checkTransition(Project project, Lifecycle target) {

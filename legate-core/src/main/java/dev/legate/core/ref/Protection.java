@@ -107,6 +107,12 @@ public final class Protection {
       throw new RefusedException(
           Code.FORBIDDEN, "%s is protected and cannot be force-pushed".formatted(branch));
     }
+    if (!update.getOldId().isEmpty()
+        && context.view().listProtectionRules(update.getName()).stream()
+            .anyMatch(ProtectionRule::getEnforceAdmins)) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s is protected and changes only by merging a review".formatted(branch));
+    }
     if (!context.actor().getAdmin()) {
       throw new RefusedException(
           Code.FORBIDDEN,

@@ -16,6 +16,9 @@ public record MergeBlocker(Kind kind, String message) {
     APPROVALS,
     CODE_OWNERS,
     STATUS,
+    /** The target has changes that the head lacks. */
+    BEHIND,
+    THREADS,
     CONFLICT,
     SITE_DISCONNECTED
   }

@@ -25,11 +25,20 @@ public final class MergeRules {
 
   /** Returns the strictest combination of the protection rules that match the review's target. */
   public static ProtectionRule getEffectiveRule(ProjectView project, Review review) {
-    List<ProtectionRule> rules = project.listProtectionRules(Reviews.getTargetRef(review));
+    return combineRules(project.listProtectionRules(Reviews.getTargetRef(review)));
+  }
+
+  /** Omits the reporters and the mergers, which each rule restricts by itself. */
+  public static ProtectionRule combineRules(List<ProtectionRule> rules) {
     return ProtectionRule.newBuilder()
         .setRequiredApprovals(
             rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0))
         .setRequireCodeOwners(rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
+        .setRequireUpToDate(rules.stream().anyMatch(ProtectionRule::getRequireUpToDate))
+        .setEnforceAdmins(rules.stream().anyMatch(ProtectionRule::getEnforceAdmins))
+        .setRequireLinearHistory(rules.stream().anyMatch(ProtectionRule::getRequireLinearHistory))
+        .setRequireResolvedThreads(
+            rules.stream().anyMatch(ProtectionRule::getRequireResolvedThreads))
         .setAllowContributorApprovals(
             rules.stream().allMatch(ProtectionRule::getAllowContributorApprovals))
         .addAllRequiredStatuses(

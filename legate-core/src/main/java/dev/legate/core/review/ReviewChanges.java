@@ -84,6 +84,7 @@ final class ReviewChanges {
         appendEvent(change.getEvent());
         recordActivity(0, 0);
       }
+      case MERGE_PREVIEW_ID -> {}
       case KIND_NOT_SET ->
           throw new InvariantViolationException(
               "the record has a review change of an unknown kind; upgrade this site");

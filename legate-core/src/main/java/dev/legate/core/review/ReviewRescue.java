@@ -36,7 +36,7 @@ final class ReviewRescue {
       case UPDATE -> rescueReview(change.getUpdate().getReview());
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION -> ReviewChanges.emit(context, change.getNumber(), change.toBuilder());
-      case ATTENTION, STATUS, AUTO_MERGE, EVENT, KIND_NOT_SET -> {}
+      case ATTENTION, STATUS, AUTO_MERGE, MERGE_PREVIEW_ID, EVENT, KIND_NOT_SET -> {}
     }
   }
 

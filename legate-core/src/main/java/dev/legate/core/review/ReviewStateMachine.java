@@ -19,6 +19,7 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import java.util.function.Supplier;
@@ -53,6 +54,11 @@ public final class ReviewStateMachine {
       case SUBMIT_AUTO_MERGE ->
           AutoMerges.submit(context, review.get(), command.getSubmitAutoMerge());
       case CANCEL_ALL_AUTO_MERGES -> AutoMerges.cancelAll(context, review.get());
+      case STORE_MERGE_PREVIEW_ID ->
+          ReviewChanges.emit(
+              context,
+              review.get().getNumber(),
+              ReviewChange.newBuilder().setMergePreviewId(command.getStoreMergePreviewId()));
       case KIND_NOT_SET ->
           throw new RefusedException(Code.INVALID, "the review command is of an unknown kind");
     }
@@ -173,7 +179,11 @@ public final class ReviewStateMachine {
           command.getNewHeadId(),
           ReviewUpload.getDefaultInstance());
     } else {
-      writer.addRevision(review.getCurrentRevision().toBuilder().setHeadId(command.getNewHeadId()));
+      Revision.Builder revision = review.getCurrentRevision().toBuilder();
+      if (!command.getNewParentId().isEmpty()) {
+        revision.setParentId(command.getNewParentId()).clearParentReview();
+      }
+      writer.addRevision(revision.setHeadId(command.getNewHeadId()));
       writer.commit();
     }
     CommentHandler comments = new CommentHandler(context, review);

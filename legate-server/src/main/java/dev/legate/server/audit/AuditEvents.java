@@ -91,7 +91,7 @@ final class AuditEvents {
     return createEvent("site." + action).put("site", change.getSite());
   }
 
-  private static ObjectNode describeProtection(ProtectionChange change) {
+  private ObjectNode describeProtection(ProtectionChange change) {
     ObjectNode event = createEvent("protection.update");
     ArrayNode rules = event.putArray("rules");
     for (ProtectionRule rule : change.getRulesList()) {
@@ -101,6 +101,15 @@ final class AuditEvents {
           .put("required_approvals", rule.getRequiredApprovals())
           .put("require_code_owners", rule.getRequireCodeOwners())
           .put("allow_contributor_approvals", rule.getAllowContributorApprovals())
+          .put("require_up_to_date", rule.getRequireUpToDate())
+          .put("require_resolved_threads", rule.getRequireResolvedThreads())
+          .put("require_linear_history", rule.getRequireLinearHistory())
+          .put("enforce_admins", rule.getEnforceAdmins())
+          .putPOJO(
+              "mergers",
+              rule.getRestrictMergers()
+                  ? rule.getMergerIdsList().stream().map(this::getName).toList()
+                  : null)
           .putPOJO("required_statuses", List.copyOf(rule.getRequiredStatusesList()));
     }
     return event;

@@ -12,4 +12,11 @@ import org.jspecify.annotations.Nullable;
  *     newest {@link BrowseService#MAX_COMPARE_COMMITS}
  */
 public record Comparison(
-    @Nullable ObjectId mergeBase, int aheadCount, int behindCount, List<CommitInfo> commits) {}
+    @Nullable ObjectId mergeBase, int aheadCount, int behindCount, List<CommitInfo> commits) {
+  public String describeStatus() {
+    if (aheadCount == 0) {
+      return behindCount == 0 ? "identical" : "behind";
+    }
+    return behindCount == 0 ? "ahead" : "diverged";
+  }
+}

@@ -18,10 +18,10 @@ import dev.legate.server.http.RequestContext;
 import org.jspecify.annotations.Nullable;
 
 /** Renders profiles, organizations, teams and credentials in GitHub's format. */
-final class AccountJson {
+public final class AccountJson {
   private final GitHubJson json;
 
-  AccountJson(RequestContext request) {
+  public AccountJson(RequestContext request) {
     this.json = GitHubJson.from(request);
   }
 
@@ -76,7 +76,7 @@ final class AccountJson {
     return result.set("user", json.renderUser(user));
   }
 
-  ObjectNode renderTeam(Account organization, Team team) {
+  public ObjectNode renderTeam(Account organization, Team team) {
     String url = getUrl(organization) + "/teams/" + team.getSlug();
     return Json.object()
         .put("id", team.getId())

@@ -35,6 +35,9 @@ final class ProjectRoutes {
       @Nullable String visibility,
       @Nullable String defaultBranch,
       @Nullable Boolean archived,
+      @Nullable Boolean allowMergeCommit,
+      @Nullable Boolean allowSquashMerge,
+      @Nullable Boolean allowRebaseMerge,
       boolean autoInit) {
 
     /** Nothing is readable without credentials, so GitHub's "public" means internal. */
@@ -103,6 +106,9 @@ final class ProjectRoutes {
             .setDescription(nullToEmpty(body.description()))
             .setVisibility(body.resolveVisibility().orElse(Project.Visibility.PRIVATE))
             .setDefaultBranch(nullToEmpty(body.defaultBranch()))
+            .setMergeCommitDisabled(Boolean.FALSE.equals(body.allowMergeCommit()))
+            .setSquashDisabled(Boolean.FALSE.equals(body.allowSquashMerge()))
+            .setRebaseDisabled(Boolean.FALSE.equals(body.allowRebaseMerge()))
             .build();
     ProjectAccess access =
         projects.createProject(request.principal(), settings, request.requestId());
@@ -115,6 +121,9 @@ final class ProjectRoutes {
     Optional.ofNullable(body.name()).ifPresent(update::setName);
     Optional.ofNullable(body.description()).ifPresent(update::setDescription);
     Optional.ofNullable(body.defaultBranch()).ifPresent(update::setDefaultBranch);
+    Optional.ofNullable(body.allowMergeCommit()).ifPresent(update::setAllowMergeCommit);
+    Optional.ofNullable(body.allowSquashMerge()).ifPresent(update::setAllowSquash);
+    Optional.ofNullable(body.allowRebaseMerge()).ifPresent(update::setAllowRebase);
     body.resolveVisibility().ifPresent(update::setVisibility);
     Project project =
         body.archived() == null
@@ -169,7 +178,7 @@ final class ProjectRoutes {
     return catalog.syncView().requireProject(request.access().projectId());
   }
 
-  /** Refuses GitHub's settings that would add content, grant access or restrict merges. */
+  /** Refuses GitHub's settings that would add content, grant access or restrict commits. */
   private static ProjectSettings readSettings(RequestContext request) {
     Parameters.rejectFields(
         request,
@@ -179,10 +188,7 @@ final class ProjectRoutes {
         "is_template",
         "delete_branch_on_merge",
         "web_commit_signoff_required");
-    Parameters.rejectFieldValue(
-        request,
-        "false",
-        List.of("allow_merge_commit", "allow_squash_merge", "allow_rebase_merge"));
+
     return request.readBody(ProjectSettings.class);
   }
 }

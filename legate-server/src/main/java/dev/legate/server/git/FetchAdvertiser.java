@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -56,8 +57,8 @@ final class FetchAdvertiser {
     packets.end();
   }
 
-  /** Answers {@code ls-refs}. */
-  void writeV2Refs(FetchCommand command) throws IOException {
+  /** Answers {@code ls-refs}, and adds {@code computedRefs}, which are stored nowhere. */
+  void writeV2Refs(FetchCommand command, Map<String, ObjectId> computedRefs) throws IOException {
     boolean peel = command.arguments().contains("peel");
     for (String prefix : removeRedundantPrefixes(command.listValues("ref-prefix"))) {
       if (Constants.HEAD.startsWith(prefix)) {
@@ -69,6 +70,9 @@ final class FetchAdvertiser {
           || RefNames.CHANGES_PREFIX.startsWith(prefix)) {
         writeReviewRefs(prefix);
       }
+    }
+    for (Map.Entry<String, ObjectId> ref : computedRefs.entrySet()) {
+      writeRefLine(ref.getValue().name() + " " + ref.getKey());
     }
     packets.end();
   }

@@ -8,6 +8,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.merge.MergePreviews;
 import dev.legate.storage.LegateRepository;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Reservation;
@@ -15,8 +16,12 @@ import dev.legate.storage.admission.Task;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 
 /** Serves {@code git-upload-pack} on any transport, on a node that holds the project. */
@@ -122,11 +127,22 @@ public final class FetchService {
       throws IOException {
     try (ProjectHandle project = cluster.read(access.projectId())) {
       switch (command.name()) {
-        case "ls-refs" -> newAdvertiser(access, project, output).writeV2Refs(command);
+        case "ls-refs" ->
+            newAdvertiser(access, project, output)
+                .writeV2Refs(command, computeMergeRefs(project, command));
         case "fetch" -> fetch(access, project, command, output);
         default -> throw PacketLines.createProtocolError("unknown command " + command.name());
       }
     }
+  }
+
+  private Map<String, ObjectId> computeMergeRefs(ProjectHandle project, FetchCommand command)
+      throws IOException {
+    Map<String, ObjectId> refs = new TreeMap<>();
+    for (String name : Set.copyOf(command.listValues("ref-prefix"))) {
+      MergePreviews.resolveRef(federation, project, name).ifPresent(id -> refs.put(name, id));
+    }
+    return refs;
   }
 
   private void fetch(

@@ -2,17 +2,23 @@ package dev.legate.server.graphql;
 
 import static com.google.common.base.Strings.emptyToNull;
 
+import com.google.common.base.Ascii;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.browse.Comparison;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.HttpError;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.StatusService;
+import dev.legate.storage.LegateRepository;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /** A project's commits and their statuses. */
@@ -28,6 +34,26 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
             "authoredDate",
             "committedDate",
             "authors");
+  }
+
+  GraphObject compareWithBranch(ObjectId baseId, String branch) {
+    return context.readProject(
+        access,
+        snapshot -> {
+          ObjectId headId =
+              snapshot
+                  .findBranchTip(branch)
+                  .orElseThrow(() -> HttpError.notFound("Branch not found: " + branch));
+          try (Repository repository =
+              new LegateRepository(snapshot.objects(), snapshot.project(), branch)) {
+            Comparison comparison =
+                new BrowseService().compareCommits(repository, baseId, headId, _ -> List.of());
+            return new GraphObject()
+                .put("aheadBy", comparison.aheadCount())
+                .put("behindBy", comparison.behindCount())
+                .put("status", Ascii.toUpperCase(comparison.describeStatus()));
+          }
+        });
   }
 
   private static GraphObject readContent(ReviewSnapshot snapshot, String id) throws IOException {

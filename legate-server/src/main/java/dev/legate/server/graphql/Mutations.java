@@ -62,6 +62,11 @@ record Mutations(QueryContext context) {
             "disablePullRequestAutoMerge",
             resolveCall(
                 call -> merges.cancelAutoMerge(call.access(), call.number(), call.requestId())))
+        .compute(
+            "updatePullRequestBranch",
+            resolveCall(call ->
+                merges.updateHead(
+                    call.access(), call.number(), readOptions(call.input()), call.requestId())))
         .compute("addComment", resolveCall(this::publishComment))
         .compute("addPullRequestReview", resolveCall(this::publishComment));
   }
@@ -193,7 +198,11 @@ record Mutations(QueryContext context) {
   private static MergeOptions readOptions(Arguments input) {
     return MergeOptions.newBuilder()
         .setMethod(
-            input.findString("mergeMethod").map(MergeMethod::valueOf).orElse(MergeMethod.MERGE))
+            input
+                .findString("mergeMethod")
+                .or(() -> input.findString("updateMethod"))
+                .map(MergeMethod::valueOf)
+                .orElse(MergeMethod.MERGE))
         .setExpectedHeadId(input.getString("expectedHeadOid"))
         .setCommitTitle(input.getString("commitHeadline"))
         .setCommitMessage(input.getString("commitBody"))

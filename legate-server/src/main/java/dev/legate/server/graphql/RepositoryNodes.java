@@ -7,6 +7,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.StateFilter;
 import dev.legate.server.auth.Permission;
@@ -14,7 +15,6 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.catalog.GitHubJson;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -48,9 +48,9 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
         .put("viewerPermission", access.permission())
         .put("viewerCanAdminister", access.has(Permission.ADMIN))
         .put("autoMergeAllowed", true)
-        .put("mergeCommitAllowed", true)
-        .put("rebaseMergeAllowed", true)
-        .put("squashMergeAllowed", true)
+        .put("mergeCommitAllowed", !project.getMergeCommitDisabled())
+        .put("rebaseMergeAllowed", !project.getRebaseDisabled())
+        .put("squashMergeAllowed", !project.getSquashDisabled())
         .compute("owner", _ -> renderOwner())
         .compute("isInOrganization", _ -> renderOwner().type().equals("Organization"))
         .compute("isEmpty", _ -> findBranch(project.getDefaultBranch()).isEmpty())
@@ -92,6 +92,11 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
                 .map(tip ->
                     new GraphObject()
                         .put("name", name)
+                        .compute(
+                            "compare",
+                            arguments ->
+                                new CommitNodes(context, access)
+                                    .compareWithBranch(tip, arguments.getString("headRef")))
                         .put("target", new CommitNodes(context, access).renderCommit(tip.name()))
                         .put(
                             "branchProtectionRule",
@@ -102,10 +107,12 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
   }
 
   private static Optional<GraphObject> renderProtection(List<ProtectionRule> rules) {
-    return rules.stream()
-        .map(ProtectionRule::getRequiredApprovals)
-        .max(Comparator.naturalOrder())
-        .map(count -> new GraphObject().put("requiredApprovingReviewCount", count));
+    return Optional.of(MergeRules.combineRules(rules))
+        .filter(_ -> !rules.isEmpty())
+        .map(rule ->
+            new GraphObject()
+                .put("requiredApprovingReviewCount", rule.getRequiredApprovals())
+                .put("requiresStrictStatusChecks", rule.getRequireUpToDate()));
   }
 
   private GraphObject listCollaborators(Arguments arguments) {

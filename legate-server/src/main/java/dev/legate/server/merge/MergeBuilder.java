@@ -84,18 +84,28 @@ final class MergeBuilder implements AutoCloseable {
       case MERGE -> {
         ObjectId mergedId =
             hasUnreviewedParent() ? copyCommit(head, treeId, target, committer) : head;
-        CommitBuilder commit = new CommitBuilder();
-        commit.setTreeId(treeId);
-        commit.setParentIds(target, mergedId);
-        commit.setAuthor(committer);
-        commit.setCommitter(committer);
-        commit.setMessage(MergeMessages.formatMerge(review, options));
-        yield inserter.insert(commit);
+        yield insertMerge(
+            treeId,
+            List.of(target, mergedId),
+            committer,
+            MergeMessages.formatMerge(review, options));
       }
       case SQUASH -> squashCommits(treeId, options, committer);
       case REBASE -> rebaseCommits(treeId, committer);
       case UNRECOGNIZED -> throw new RefusedException(Code.INVALID, "the merge method is unknown");
     };
+  }
+
+  /** Returns whether {@code treeId} has exactly the files of the head. */
+  boolean isHeadTree(ObjectId treeId) {
+    return head.getTree().equals(treeId);
+  }
+
+  /** Returns a commit that merges the target into the head. */
+  ObjectId mergeTargetIntoHead(PersonIdent committer) throws IOException, MergeConflictException {
+    String message =
+        "Merge %s into review #%d\n".formatted(review.getTargetBranch(), review.getNumber());
+    return insertMerge(buildTree(), List.of(head, target), committer, message);
   }
 
   @Override
@@ -124,6 +134,18 @@ final class MergeBuilder implements AutoCloseable {
 
   private boolean isInTarget(ObjectId commitId) throws IOException {
     return RevisionRanges.isAncestor(reader, commitId, target);
+  }
+
+  private ObjectId insertMerge(
+      ObjectId treeId, List<ObjectId> parentIds, PersonIdent committer, String message)
+      throws IOException {
+    CommitBuilder commit = new CommitBuilder();
+    commit.setTreeId(treeId);
+    commit.setParentIds(parentIds);
+    commit.setAuthor(committer);
+    commit.setCommitter(committer);
+    commit.setMessage(message);
+    return inserter.insert(commit);
   }
 
   private ObjectId squashCommits(ObjectId treeId, MergeOptions options, PersonIdent committer)

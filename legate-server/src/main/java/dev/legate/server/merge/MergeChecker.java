@@ -11,6 +11,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeBlocker.Kind;
 import dev.legate.core.review.MergeRules;
@@ -41,8 +42,9 @@ public final class MergeChecker {
       ObjectId targetId, CommitRange range, boolean singleCommit, boolean codeOwners) {}
 
   /** The outcome of merging in memory. It depends only on Git objects, so it never expires. */
-  private record Trial(Optional<MergeConflictException> conflict, OwnerRequirements owners) {
-    static final Trial EMPTY = new Trial(Optional.empty(), OwnerRequirements.NONE);
+  private record Trial(
+      Optional<MergeConflictException> conflict, OwnerRequirements owners, boolean behind) {
+    static final Trial EMPTY = new Trial(Optional.empty(), OwnerRequirements.NONE, false);
 
     List<String> listConflictingPaths() {
       return conflict.map(MergeConflictException::getPaths).orElse(List.of());
@@ -111,6 +113,17 @@ public final class MergeChecker {
       if (dependency.isEmpty()) {
         trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
         conflictingPaths = trial.listConflictingPaths();
+        if (rule.getRequireUpToDate() && trial.behind()) {
+          blockers.add(
+              new MergeBlocker(
+                  Kind.BEHIND,
+                  "the review lacks changes of %s; update it".formatted(review.getTargetBranch())));
+        }
+      }
+      if (rule.getRequireResolvedThreads()
+          && !snapshot.reviews().listThreads(review.getNumber()).stream()
+              .allMatch(CommentThread::isResolved)) {
+        blockers.add(new MergeBlocker(Kind.THREADS, "all threads must be resolved"));
       }
       findDisconnection(snapshot.reviews(), review)
           .ifPresent(refusal ->
@@ -223,9 +236,11 @@ public final class MergeChecker {
   private Trial runTrial(ReviewSnapshot snapshot, Review review, TrialKey key) throws IOException {
     Set<String> changedPaths = new TreeSet<>();
     Optional<MergeConflictException> conflict = Optional.empty();
+    boolean behind = false;
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
         MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
       ObjectId treeId = builder.buildTree();
+      behind = !builder.isHeadTree(treeId);
       ObjectId base = key.range().base();
       if (base != null) {
         builder.requireReviewedContent(treeId, base);
@@ -238,10 +253,10 @@ public final class MergeChecker {
       conflict = Optional.of(e);
     }
     if (!key.codeOwners()) {
-      return new Trial(conflict, OwnerRequirements.NONE);
+      return new Trial(conflict, OwnerRequirements.NONE, behind);
     }
     changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), key.range()));
     return new Trial(
-        conflict, OwnerRequirements.find(snapshot.reader(), key.targetId(), changedPaths));
+        conflict, OwnerRequirements.find(snapshot.reader(), key.targetId(), changedPaths), behind);
   }
 }

@@ -24,6 +24,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
+import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.VoteQueue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -44,6 +45,7 @@ public final class MergeService {
   private final MergeChecker checker;
   private final MergeExecutor executor;
   private final VoteQueue voteQueue;
+  private final HeadUpdater headUpdater;
   private final MeterRegistry meters;
 
   /**
@@ -62,12 +64,14 @@ public final class MergeService {
       MergeChecker checker,
       MergeExecutor executor,
       VoteQueue voteQueue,
+      ReviewUsers users,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.executor = executor;
     this.voteQueue = voteQueue;
+    this.headUpdater = new HeadUpdater(store, users);
     this.meters = meters;
   }
 
@@ -158,6 +162,14 @@ public final class MergeService {
     return reviews.stream()
         .map(review -> review.getNumber() + "/" + review.getCurrentRevision().getNumber())
         .collect(Collectors.joining(" "));
+  }
+
+  /** Merges the target into the review, or rebases it. A review of one commit is always rebased. */
+  public void updateHead(ProjectAccess access, int number, MergeOptions options, String requestId) {
+    access.require(Permission.WRITE);
+    store.read(
+        access.projectId(),
+        snapshot -> headUpdater.updateHead(snapshot, access, number, options, requestId));
   }
 
   /** Merges the current revision as soon as the rules hold. Works at any site during a cut. */

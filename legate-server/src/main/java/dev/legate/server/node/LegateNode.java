@@ -165,7 +165,7 @@ public final class LegateNode implements AutoCloseable {
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
     catalog.registerRoutes(routes);
-    RepositoryRoutes.register(routes, cluster, federation, catalog.protection(), diffs);
+    RepositoryRoutes.register(routes, cluster, federation, catalog, diffs);
     webhooks.registerRoutes(routes);
     audit.registerRoutes(routes);
     reviews.registerRoutes(routes);

@@ -64,7 +64,7 @@ public final class ReviewModule implements AutoCloseable {
     MergeExecutor executor =
         new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker);
     executor.registerHandler();
-    merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, meters);
+    merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, users, meters);
     autoMergeWorker =
         new AutoMergeWorker(
             cluster,

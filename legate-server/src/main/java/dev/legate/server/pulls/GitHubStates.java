@@ -42,6 +42,9 @@ public final class GitHubStates {
     if (check.hasBlocker(Kind.DRAFT)) {
       return "draft";
     }
+    if (check.hasBlocker(Kind.BEHIND)) {
+      return "behind";
+    }
     return check.isMergeable() ? "clean" : "blocked";
   }
 }

@@ -14,6 +14,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.MergeRules;
 import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
@@ -40,6 +41,8 @@ public final class PullRoutes {
   private record ReviewersInput(
       @Nullable List<String> reviewers, @Nullable List<String> teamReviewers) {}
 
+  private record UpdateInput(@Nullable String expectedHeadSha) {}
+
   private final ReviewServices services;
   private final MergeService merges;
   private final PullRenderers renderers;
@@ -65,6 +68,7 @@ public final class PullRoutes {
         READER,
         request -> editPull(request, 200, request.readBody(PullInput.class).toEdit()));
     routes.put(PULL + "/merge", WRITER, this::mergePull);
+    routes.put(PULL + "/update-branch", WRITER, this::updateBranch);
     routes.post(PULL + "/requested_reviewers", READER, this::addReviewers);
     routes.delete(PULL + "/requested_reviewers", READER, this::removeReviewers);
   }
@@ -189,6 +193,18 @@ public final class PullRoutes {
             .put("sha", review.getMergeCommitId())
             .put("merged", true)
             .put("message", "Pull Request successfully merged"));
+  }
+
+  private void updateBranch(RequestContext request) {
+    int number = PullRequests.getNumber(request);
+    String headId = nullToEmpty(request.readBody(UpdateInput.class).expectedHeadSha());
+    merges.updateHead(
+        request.access(),
+        number,
+        MergeOptions.newBuilder().setExpectedHeadId(headId).build(),
+        request.requestId());
+    ReviewLinks links = new ReviewLinks(GitHubJson.from(request), request.access().project());
+    request.respond(202, Map.of("message", "Updated the review", "url", links.getHtmlUrl(number)));
   }
 
   private void respondWithPull(RequestContext request, int status, Review review) {

@@ -3,17 +3,20 @@ package dev.legate.server.repository;
 import static dev.legate.server.repository.RepositoryRequest.ADMIN;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.RequiredStatuses;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.catalog.AccountJson;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProtectionService;
 import dev.legate.server.catalog.ProtectionService.Matches;
@@ -25,105 +28,39 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** REST routes for branches and their protection. In a protection route, a name is a pattern. */
 final class BranchRoutes {
   private final ProtectionService protection;
+  private final Catalog catalog;
   private final BranchService branches;
 
   private record RenameBody(@Nullable String newName) {}
 
-  record StatusCheck(String context, @Nullable Long appId, List<String> reporters) {
-    StatusCheck {
-      requireNonNull(context);
-      reporters = List.copyOf(requireNonNullElse(reporters, List.of()));
-    }
-
-    /** On GitHub, -1 accepts any app. */
-    boolean namesApp() {
-      return appId != null && appId != -1;
-    }
-  }
-
-  record RequiredChecks(List<String> contexts, List<StatusCheck> checks, boolean strict) {
-    RequiredChecks {
-      contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
-      checks = List.copyOf(requireNonNullElse(checks, List.of()));
-    }
-  }
-
-  private record RequiredReviews(
-      @Nullable Integer requiredApprovingReviewCount,
-      boolean requireCodeOwnerReviews,
-      boolean requireLastPushApproval,
-      boolean allowContributorApprovals) {}
-
-  private record ProtectionBody(
-      @Nullable RequiredChecks requiredStatusChecks,
-      @Nullable RequiredReviews requiredPullRequestReviews,
-      @Nullable Map<String, Object> restrictions,
-      boolean allowForcePushes,
-      boolean allowDeletions,
-      boolean lockBranch,
-      boolean blockCreations,
-      boolean enforceAdmins,
-      boolean requiredLinearHistory,
-      boolean requiredConversationResolution,
-      boolean requiredSignatures) {
-
-    /** Returns the enabled options that no protection rule can enforce. */
-    List<String> listUnsupportedOptions() {
-      return Stream.of(
-              Map.entry("restrictions", restrictions != null),
-              Map.entry("allow_force_pushes", allowForcePushes),
-              Map.entry("allow_deletions", allowDeletions),
-              Map.entry("lock_branch", lockBranch),
-              Map.entry(
-                  "app_id (use reporters)",
-                  requiredStatusChecks != null
-                      && requiredStatusChecks.checks().stream().anyMatch(StatusCheck::namesApp)),
-              Map.entry("block_creations", blockCreations),
-              Map.entry("enforce_admins", enforceAdmins),
-              Map.entry("required_linear_history", requiredLinearHistory),
-              Map.entry("required_conversation_resolution", requiredConversationResolution),
-              Map.entry("required_signatures", requiredSignatures),
-              Map.entry("strict", requiredStatusChecks != null && requiredStatusChecks.strict()),
-              Map.entry(
-                  "require_last_push_approval with allow_contributor_approvals",
-                  requiredPullRequestReviews != null
-                      && requiredPullRequestReviews.requireLastPushApproval()
-                      && requiredPullRequestReviews.allowContributorApprovals()))
-          .filter(Map.Entry::getValue)
-          .map(Map.Entry::getKey)
-          .toList();
-    }
-  }
-
-  BranchRoutes(ProtectionService protection, BranchService branches) {
-    this.branches = branches;
+  BranchRoutes(ProtectionService protection, Catalog catalog, BranchService branches) {
     this.protection = protection;
+    this.catalog = catalog;
+    this.branches = branches;
   }
 
   void register(Routes routes, RepositoryRequest.Opener opener) {
     String branch = PATH + "/branches/<branch>";
-    routes.get(PATH + "/branches", READ, opener.wrap(BranchRoutes::listBranches));
+    routes.get(PATH + "/branches", READ, opener.wrap(this::listBranches));
     routes.get(
         branch,
         READ,
         opener.wrap(request -> getBranch(request, request.context().pathParam("branch"))));
     routes.post(
         branch + "/rename", AccessRule.project(Permission.WRITE), opener.wrap(this::renameBranch));
-    routes.get(branch + "/protection", READ, opener.wrap(BranchRoutes::getProtection));
+    routes.get(branch + "/protection", READ, opener.wrap(this::getProtection));
     routes.put(branch + "/protection", ADMIN, this::putProtection);
     routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
     routes.get("/api/legate/v1/repos/{owner}/{repo}/protection-rules", READ, this::listRules);
   }
 
-  private static void listBranches(RepositoryRequest request) {
+  private void listBranches(RepositoryRequest request) {
     Optional<Boolean> protectedFilter = Parameters.readBoolean(request.context(), "protected");
     List<RefState> branches =
         request.view().refs().list(RefNames.BRANCH_PREFIX).stream()
@@ -134,7 +71,7 @@ final class BranchRoutes {
     request.context().respondPage(branches, ref -> renderBranch(request, ref));
   }
 
-  private static void getBranch(RepositoryRequest request, String name) throws IOException {
+  private void getBranch(RepositoryRequest request, String name) throws IOException {
     Redirects.requireNotRedirected(
         request.view(), request.context().access().principal().id(), RefNames.BRANCH_PREFIX + name);
     RefState ref =
@@ -146,7 +83,7 @@ final class BranchRoutes {
     request.context().respond(renderBranchWithCommit(request, ref));
   }
 
-  private static ObjectNode renderBranchWithCommit(RepositoryRequest request, RefState ref)
+  private ObjectNode renderBranchWithCommit(RepositoryRequest request, RefState ref)
       throws IOException {
     String name = RefNames.shortenBranch(ref.getName());
     ObjectNode json = renderBranch(request, ref);
@@ -168,7 +105,7 @@ final class BranchRoutes {
     context.respond(201, renderBranchWithCommit(request, ref));
   }
 
-  private static void getProtection(RepositoryRequest request) throws IOException {
+  private void getProtection(RepositoryRequest request) throws IOException {
     String name = request.context().pathParam("branch");
     // This is also the path of the branch x/protection, which cannot coexist with x.
     if (request.view().refs().find(RefNames.BRANCH_PREFIX + name + "/protection").isPresent()) {
@@ -183,35 +120,12 @@ final class BranchRoutes {
   }
 
   private void putProtection(RequestContext request) {
-    ProtectionBody body = request.readBody(ProtectionBody.class);
-    List<String> unsupportedOptions = body.listUnsupportedOptions();
-    if (!unsupportedOptions.isEmpty()) {
-      throw HttpError.invalid(
-          "protection options are not supported: " + String.join(", ", unsupportedOptions));
-    }
-    ProtectionRule.Builder rule =
-        ProtectionRule.newBuilder().setPattern(request.pathParam("branch"));
-    RequiredChecks statuses = body.requiredStatusChecks();
-    if (statuses != null) {
-      Stream.concat(
-              statuses.contexts().stream(), statuses.checks().stream().map(StatusCheck::context))
-          .distinct()
-          .forEach(rule::addRequiredStatuses);
-      for (StatusCheck check : statuses.checks()) {
-        check
-            .reporters()
-            .forEach(login ->
-                rule.addStatusReportersBuilder().setContext(check.context()).setLogin(login));
-      }
-    }
-    RequiredReviews reviews = body.requiredPullRequestReviews();
-    if (reviews != null) {
-      rule.setRequiredApprovals(requireNonNullElse(reviews.requiredApprovingReviewCount(), 1))
-          .setRequireCodeOwners(reviews.requireCodeOwnerReviews())
-          .setAllowContributorApprovals(reviews.allowContributorApprovals());
-    }
-    protection.putRule(request.access(), rule.build(), request.requestId());
-    request.respond(renderProtection(request, rule.getPattern(), List.of(rule.build())));
+    ProtectionRule rule =
+        request
+            .readBody(ProtectionInput.class)
+            .toRule(request.pathParam("branch"), request.access().project(), catalog.syncView());
+    protection.putRule(request.access(), rule, request.requestId());
+    request.respond(renderProtection(request, rule.getPattern(), List.of(rule)));
   }
 
   private void deleteProtection(RequestContext request) {
@@ -233,7 +147,7 @@ final class BranchRoutes {
         });
   }
 
-  private static ObjectNode renderBranch(RepositoryRequest request, RefState ref) {
+  private ObjectNode renderBranch(RepositoryRequest request, RefState ref) {
     String name = RefNames.shortenBranch(ref.getName());
     List<ProtectionRule> rules = request.view().listProtectionRules(ref.getName());
     ObjectNode json =
@@ -249,22 +163,19 @@ final class BranchRoutes {
   }
 
   /** Renders the combined effect of {@code rules}, all of which a merge must satisfy. */
-  private static ObjectNode renderProtection(
+  private ObjectNode renderProtection(
       RequestContext request, String name, List<ProtectionRule> rules) {
     String url = getBranchUrl(request, name) + "/protection";
     ObjectNode json = Json.object().put("url", url).put("enabled", !rules.isEmpty());
+    ProtectionRule combined = MergeRules.combineRules(rules);
     ObjectNode statuses =
         json.putObject("required_status_checks")
             .put("url", url + "/required_status_checks")
             .put("contexts_url", url + "/required_status_checks/contexts")
-            .put("strict", false);
+            .put("strict", combined.getRequireUpToDate());
     ArrayNode contexts = statuses.putArray("contexts");
     ArrayNode checks = statuses.putArray("checks");
-    for (String context :
-        rules.stream()
-            .flatMap(rule -> rule.getRequiredStatusesList().stream())
-            .distinct()
-            .toList()) {
+    for (String context : combined.getRequiredStatusesList()) {
       contexts.add(context);
       ArrayNode reporters =
           checks.addObject().put("context", context).putNull("app_id").putArray("reporters");
@@ -276,17 +187,40 @@ final class BranchRoutes {
     json.putObject("required_pull_request_reviews")
         .put("url", url + "/required_pull_request_reviews")
         .put("dismiss_stale_reviews", true)
-        .put(
-            "allow_contributor_approvals",
-            rules.stream().allMatch(ProtectionRule::getAllowContributorApprovals))
-        .put(
-            "require_code_owner_reviews",
-            rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
-        .put(
-            "required_approving_review_count",
-            rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0));
+        .put("allow_contributor_approvals", combined.getAllowContributorApprovals())
+        .put("require_code_owner_reviews", combined.getRequireCodeOwners())
+        .put("required_approving_review_count", combined.getRequiredApprovals());
+    json.putObject("enforce_admins")
+        .put("url", url + "/enforce_admins")
+        .put("enabled", combined.getEnforceAdmins());
+    json.putObject("required_linear_history").put("enabled", combined.getRequireLinearHistory());
+    json.putObject("required_conversation_resolution")
+        .put("enabled", combined.getRequireResolvedThreads());
+    if (rules.stream().anyMatch(ProtectionRule::getRestrictMergers)) {
+      json.set("restrictions", renderRestrictions(request, url + "/restrictions", rules));
+    }
     json.putObject("allow_force_pushes").put("enabled", rules.isEmpty());
     json.putObject("allow_deletions").put("enabled", rules.isEmpty());
+    return json;
+  }
+
+  private ObjectNode renderRestrictions(
+      RequestContext request, String url, List<ProtectionRule> rules) {
+    ObjectNode json = Json.object().put("url", url);
+    List.of("users", "teams", "apps")
+        .forEach(kind -> json.put(kind + "_url", url + "/" + kind).putArray(kind));
+    CatalogView view = catalog.view();
+    for (long id :
+        rules.stream().flatMap(rule -> rule.getMergerIdsList().stream()).distinct().toList()) {
+      view.findAccount(id)
+          .map(GitHubJson.from(request)::renderUser)
+          .ifPresent(json.withArrayProperty("users")::add);
+      view.findTeam(id)
+          .map(team ->
+              new AccountJson(request)
+                  .renderTeam(view.requireAccount(team.getOrganizationId()), team))
+          .ifPresent(json.withArrayProperty("teams")::add);
+    }
     return json;
   }
 

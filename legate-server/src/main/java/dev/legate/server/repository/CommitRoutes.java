@@ -120,7 +120,7 @@ final class CommitRoutes {
                 "permalink_url",
                 "%s/compare/%s...%s"
                     .formatted(request.getHtmlUrl(), base.id().name(), head.id().name()))
-            .put("status", describeStatus(comparison))
+            .put("status", comparison.describeStatus())
             .put("ahead_by", comparison.aheadCount())
             .put("behind_by", comparison.behindCount())
             .put("total_commits", comparison.aheadCount());
@@ -178,12 +178,5 @@ final class CommitRoutes {
       }
       request.context().respond(json);
     }
-  }
-
-  private static String describeStatus(Comparison comparison) {
-    if (comparison.aheadCount() == 0) {
-      return comparison.behindCount() == 0 ? "identical" : "behind";
-    }
-    return comparison.behindCount() == 0 ? "ahead" : "diverged";
   }
 }

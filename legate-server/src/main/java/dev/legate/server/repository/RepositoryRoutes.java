@@ -3,7 +3,7 @@ package dev.legate.server.repository;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.browse.BrowseService;
-import dev.legate.server.catalog.ProtectionService;
+import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
 
@@ -15,11 +15,13 @@ public final class RepositoryRoutes {
       Routes routes,
       SiteCluster cluster,
       Federation federation,
-      ProtectionService protection,
+      CatalogModule catalog,
       DiffService diffs) {
     RepositoryRequest.Opener opener = new RepositoryRequest.Opener(cluster, new BrowseService());
     RefWriter writer = new RefWriter(federation);
-    new BranchRoutes(protection, new BranchService(cluster, federation)).register(routes, opener);
+    new BranchRoutes(
+            catalog.protection(), catalog.catalog(), new BranchService(cluster, federation))
+        .register(routes, opener);
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);
     ContentRoutes.register(routes, opener);

@@ -65,7 +65,7 @@ public final class ReviewStore {
   }
 
   @CanIgnoreReturnValue
-  CommandResult execute(ProjectAccess access, Command.Builder command) {
+  public CommandResult execute(ProjectAccess access, Command.Builder command) {
     // Readers may comment and vote, but not with a read-only token.
     access.principal().requireScope(TokenScope.REPO);
     return requireAccepted(federation.execute(command.build()));

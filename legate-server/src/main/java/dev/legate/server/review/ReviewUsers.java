@@ -4,6 +4,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.server.auth.Authorizer;
@@ -69,6 +70,14 @@ public final class ReviewUsers {
         .findAccount(userId)
         .filter(user -> hasPermission(project, user, permission))
         .isPresent();
+  }
+
+  public boolean mayMerge(Project project, ProtectionRule rule, long userId) {
+    return !rule.getRestrictMergers()
+        || rule.getMergerIdsList().contains(userId)
+        || catalog.view().listMemberships(userId, project.getOwnerId()).stream()
+            .anyMatch(member -> rule.getMergerIdsList().contains(member.getTeamId()))
+        || hasPermission(project, userId, Permission.ADMIN);
   }
 
   /**

@@ -129,7 +129,7 @@ class ProjectListTest {
             first.apiPath("/branches?protected=maybe"),
             "protected")
         .forEach((path, name) -> assertInvalid(api.send("GET", path, null), name));
-    Map.of("license_template", "mit", "team_id", 7, "allow_merge_commit", false)
+    Map.of("license_template", "mit", "team_id", 7, "web_commit_signoff_required", true)
         .forEach((name, value) ->
             assertInvalid(
                 api.send("POST", "/api/v3/user/repos", Map.of("name", "new", name, value)), name));

@@ -80,6 +80,10 @@ public final class SettingsPages {
         .add("required_approvals", rule.getRequiredApprovals())
         .addCheckbox("require_code_owners", rule.getRequireCodeOwners())
         .addCheckbox("allow_contributor_approvals", rule.getAllowContributorApprovals())
+        .addCheckbox("require_up_to_date", rule.getRequireUpToDate())
+        .addCheckbox("require_resolved_threads", rule.getRequireResolvedThreads())
+        .addCheckbox("require_linear_history", rule.getRequireLinearHistory())
+        .addCheckbox("enforce_admins", rule.getEnforceAdmins())
         .add("required_statuses", String.join("\n", rule.getRequiredStatusesList()))
         .add("status_reporters", formatReporters(rule));
   }
@@ -184,6 +188,11 @@ public final class SettingsPages {
     form.findChange("require_code_owners", form::has).ifPresent(rule::setRequireCodeOwners);
     form.findChange("allow_contributor_approvals", form::has)
         .ifPresent(rule::setAllowContributorApprovals);
+    form.findChange("require_up_to_date", form::has).ifPresent(rule::setRequireUpToDate);
+    form.findChange("require_resolved_threads", form::has)
+        .ifPresent(rule::setRequireResolvedThreads);
+    form.findChange("require_linear_history", form::has).ifPresent(rule::setRequireLinearHistory);
+    form.findChange("enforce_admins", form::has).ifPresent(rule::setEnforceAdmins);
     form.findChange("required_statuses", form::getLines)
         .ifPresent(contexts -> rule.clearRequiredStatuses().addAllRequiredStatuses(contexts));
     form.findChange("status_reporters", form::getLines)

@@ -57,6 +57,14 @@ public final class ReviewActions {
                 getNumber(request),
                 parseMergeOptions(request),
                 request.requestId()));
+    actions.post(
+        "/update-branch",
+        request ->
+            merges.updateHead(
+                request.access(),
+                getNumber(request),
+                parseMergeOptions(request),
+                request.requestId()));
     actions.post("/merge-stack", this::mergeStack);
     actions.post(
         "/auto-merge",

@@ -1,0 +1,90 @@
+package dev.legate.server.merge;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.AdvanceHead;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.MergeMethod;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.PersonIdent;
+
+/** Adds a revision that includes the current tip of a review's target. */
+final class HeadUpdater {
+  private final ReviewStore store;
+  private final ReviewUsers users;
+
+  HeadUpdater(ReviewStore store, ReviewUsers users) {
+    this.store = store;
+    this.users = users;
+  }
+
+  CommandResult updateHead(
+      ReviewSnapshot snapshot,
+      ProjectAccess access,
+      int number,
+      MergeOptions options,
+      String requestId)
+      throws IOException {
+    Optional<CommandResult> earlier = snapshot.project().log().findResult(requestId);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    Review review = snapshot.reviews().getReview(number);
+    Reviews.requireExpectedRevision(review, options);
+    ObjectId targetId = requireNewTargetTip(snapshot, review);
+    PersonIdent committer = users.createIdentity(access.principal().id());
+    try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
+        MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, targetId)) {
+      ObjectId headId =
+          options.getMethod() == MergeMethod.REBASE || Reviews.isSingleCommit(review)
+              ? builder.buildCommits(
+                  options.toBuilder().setMethod(MergeMethod.REBASE).build(), committer)
+              : builder.mergeTargetIntoHead(committer);
+      AdvanceHead.Builder advance =
+          AdvanceHead.newBuilder()
+              .setOldHeadId(Reviews.getHeadId(review))
+              .setNewHeadId(headId.name())
+              .setNewParentId(Reviews.isSingleCommit(review) ? targetId.name() : "");
+      return store.execute(
+          access,
+          access
+              .newCommand(requestId)
+              .setObjects(quarantine.payload(List.of(headId)))
+              .setReview(ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance)));
+    } catch (MergeConflictException e) {
+      throw new RefusedException(Code.INVALID, e.toBlocker().message());
+    }
+  }
+
+  private static ObjectId requireNewTargetTip(ReviewSnapshot snapshot, Review review)
+      throws IOException {
+    if (Reviews.isSingleCommit(review)
+        && !snapshot.reviews().listOpenDependencies(review).isEmpty()) {
+      throw new RefusedException(
+          Code.INVALID, "the reviews below #%d must merge first".formatted(review.getNumber()));
+    }
+    Optional<ObjectId> tip = snapshot.findBranchTip(review.getTargetBranch());
+    if (tip.isEmpty()
+        || RevisionRanges.isAncestor(
+            snapshot.reader(), tip.get(), ObjectId.fromString(Reviews.getHeadId(review)))) {
+      throw new RefusedException(
+          Code.INVALID,
+          "%s has no commits that review #%d lacks"
+              .formatted(review.getTargetBranch(), review.getNumber()));
+    }
+    return tip.get();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.legate.server.merge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.primitives.Ints;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.federation.Federation;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.storage.WritableQuarantine;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.PersonIdent;
+
+/**
+ * Computes {@code refs/pull/N/merge} when a fetch names it, so it is never stale. The commit
+ * depends only on the review and the target's tip, so every node of every site computes the same
+ * one.
+ */
+public final class MergePreviews {
+  private static final Pattern REF_NAME =
+      Pattern.compile(RefNames.PULL_PREFIX + "([1-9]\\d*)/merge");
+
+  private MergePreviews() {}
+
+  /**
+   * Returns the stored commit, or empty unless {@code refName} names an open review without
+   * conflicts.
+   */
+  public static Optional<ObjectId> resolveRef(
+      Federation federation, ProjectHandle project, String refName) throws IOException {
+    Optional<Review> review =
+        Optional.of(REF_NAME.matcher(refName))
+            .filter(Matcher::matches)
+            .map(name -> Ints.tryParse(name.group(1)))
+            .flatMap(number -> new ReviewView(project.view()).findReview(number))
+            .filter(Reviews::isOpen);
+    try (ReviewSnapshot snapshot = new ReviewSnapshot(project)) {
+      Optional<ObjectId> targetId =
+          review.flatMap(open -> snapshot.findBranchTip(open.getTargetBranch()));
+      return targetId.isEmpty()
+          ? Optional.empty()
+          : Optional.of(storeMerge(federation, snapshot, review.orElseThrow(), targetId.get()));
+    } catch (MergeConflictException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static ObjectId storeMerge(
+      Federation federation, ReviewSnapshot snapshot, Review review, ObjectId targetId)
+      throws IOException, MergeConflictException {
+    long timeMillis =
+        Math.max(
+            review.getCurrentRevision().getCreated().getTimeMillis(),
+            snapshot.project().refs().getState(Reviews.getTargetRef(review)).getUpdatedAtMillis());
+    PersonIdent committer =
+        new PersonIdent(
+            "Legate", "legate@noreply.invalid", Instant.ofEpochMilli(timeMillis), ZoneOffset.UTC);
+    try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
+        MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, targetId)) {
+      ObjectId commitId = builder.buildCommits(MergeOptions.getDefaultInstance(), committer);
+      if (!snapshot.reader().has(commitId)) {
+        requireAccepted(
+            federation.execute(
+                Command.newBuilder()
+                    .setProjectId(snapshot.project().projectId())
+                    .setObjects(quarantine.payload(List.of(commitId)))
+                    .setReview(
+                        ReviewCommand.newBuilder()
+                            .setNumber(review.getNumber())
+                            .setStoreMergePreviewId(commitId.name()))
+                    .build()));
+      }
+      return commitId;
+    }
+  }
+}
