@@ -8,6 +8,7 @@ import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.ReplicationBenchmark;
 import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
+import dev.legate.testing.benchmark.push.ComparisonBenchmark;
 import dev.legate.testing.benchmark.push.LargePushBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.MonorepoBenchmark;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       PageBenchmark.class,
       FeatureBenchmark.class,
       ThroughputBenchmark.class,
+      ComparisonBenchmark.class,
       IngestBenchmark.class,
       StoreBenchmark.class,
       ReadBenchmark.class,
