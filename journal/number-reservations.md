@@ -39,3 +39,5 @@ hour uses no overflow number, and a month of one review a day stays below number
 The primary's numbers in a busy project jump past the replica's reserve, to five digits here, and
 numbers do not tell which of two reviews is older. The reserve is capped, because one scripted burst
 of 5,000 would otherwise take 450,000 of the ten million short numbers.
+
+The switch `federation.fixedNumberBlock` has been removed. Commit f27a6de has it.

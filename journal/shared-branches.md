@@ -65,3 +65,5 @@ runs of the same command:
 
 So on three cores the p99 rises by more than 10%. The forced phase also has three times the requests.
 Pushes to the moving branches had a p99 of 248 and 255 ms.
+
+The switch `federation.leases.handoff` has been removed. Commit f27a6de has it.

@@ -63,7 +63,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final ProjectRouter router;
   private final ProjectMoves moves;
   private final LoadReporter loadReporter;
-  private final LeaderDuties leaderDuties;
+  private final LeaderDuties placementReconciler;
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
   private final List<PeriodicTask> tasks;
@@ -95,7 +95,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     loadReporter = new LoadReporter(context, shards);
     loadReporter.register(rpcServer);
     LoadCollector loadCollector = new LoadCollector(loadReporter::tryFetchReport);
-    leaderDuties = new LeaderDuties(context, shards);
+    placementReconciler = new LeaderDuties(context, shards);
     administration = new NodeAdministration(this, shards);
     administration.register(rpcServer);
     new TransferService(shards).register(rpcServer);
@@ -188,7 +188,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   /** Hands the shards that this node leads to other nodes, ahead of a planned stop. */
   public void drain() {
     draining = true;
-    leaderDuties.drain();
+    placementReconciler.drain();
   }
 
   @Override
@@ -388,7 +388,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     if (context.consensus().isStarting() && serverStarted.getAsBoolean() && isReady()) {
       context.consensus().finishStarting();
     }
-    leaderDuties.advance();
+    placementReconciler.advance();
   }
 
   private void refreshLeaders() {

@@ -2,21 +2,13 @@ package dev.legate.core;
 
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
-import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.lease.Delegations;
-import dev.legate.core.lease.Leases;
-import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.ref.Protection;
-import dev.legate.core.ref.Refs;
-import dev.legate.core.review.ReviewStateMachine;
-import dev.legate.core.site.Membership;
-import dev.legate.core.stream.EarlyRecords;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -27,12 +19,24 @@ public final class ChangeContext {
   private final MutableTables tables;
   private final ProjectView view;
   private final ProjectRecordOrBuilder record;
+  private final BiConsumer<ChangeContext, Change> applier;
   private boolean settingsChanged;
 
-  public ChangeContext(MutableTables tables, String site, ProjectRecordOrBuilder record) {
+  /** {@code applier} is passed in because all appliers depend on this class. */
+  public ChangeContext(
+      MutableTables tables,
+      String site,
+      ProjectRecordOrBuilder record,
+      BiConsumer<ChangeContext, Change> applier) {
+    this.applier = applier;
     this.tables = tables;
     this.view = new ProjectView(tables, site);
     this.record = record;
+  }
+
+  /** Returns the context of a record that is embedded in this one. */
+  public ChangeContext withRecord(ProjectRecordOrBuilder embedded) {
+    return new ChangeContext(tables, view.site(), embedded, applier);
   }
 
   public MutableTables tables() {
@@ -54,31 +58,7 @@ public final class ChangeContext {
    * @throws InvariantViolationException if the record's origin could not have written the change
    */
   public void apply(Change change) {
-    switch (change.getKindCase()) {
-      case REF -> Refs.apply(this, change.getRef());
-      case LEASE -> Leases.apply(this, change.getLease());
-      case LEASE_RECALLED -> checkFromPrimary("a recall");
-      case DELEGATION -> Delegations.apply(this, change.getDelegation());
-      case PIN -> Leases.applyPin(this, change.getPin());
-      case SITE -> Membership.apply(this, change.getSite());
-      case NUMBERS -> ReviewNumbers.apply(this, change.getNumbers());
-      case PROTECTION -> Protection.apply(this, change.getProtection());
-      case REVIEW -> ReviewStateMachine.apply(this, change.getReview());
-      case CATALOG -> {
-        checkFromPrimary("a catalog change");
-        CatalogStateMachine.apply(this, change.getCatalog());
-      }
-      case LFS_OBJECT ->
-          tables.put(
-              ProjectView.LFS_OBJECTS,
-              Key.of(change.getLfsObject().getSha256()),
-              change.getLfsObject());
-      case SETTING -> SiteSettings.apply(this, change.getSetting());
-      case EARLY_RECORD -> EarlyRecords.apply(this, change.getEarlyRecord());
-      case KIND_NOT_SET ->
-          throw new InvariantViolationException(
-              "the record has a change of an unknown kind; upgrade this site");
-    }
+    applier.accept(this, change);
   }
 
   /** Changes project-wide settings, on which every later command depends. */

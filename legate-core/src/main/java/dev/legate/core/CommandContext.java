@@ -15,13 +15,14 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
-import dev.legate.core.review.ReviewLoans;
-import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.review.LentReviews;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Builds the record of one command. A handler reads the state and emits changes; it throws {@link
@@ -35,7 +36,12 @@ public final class CommandContext {
   private final CommandResult.Builder result;
   private final ChangeContext changes;
 
-  CommandContext(MutableTables tables, String site, int shardId, Command command) {
+  CommandContext(
+      MutableTables tables,
+      String site,
+      int shardId,
+      Command command,
+      BiConsumer<ChangeContext, Change> applier) {
     LogState log = new LogView(tables).state();
     StreamHead head = VersionVectors.getHead(log.getApplied(), site);
     this.command = command;
@@ -58,7 +64,7 @@ public final class CommandContext {
     if (command.hasPushPart()) {
       record.setPushPart(command.getPushPart());
     }
-    this.changes = new ChangeContext(tables, site, record);
+    this.changes = new ChangeContext(tables, site, record, applier);
 
     if (command.hasPush()) {
       // The state machine cannot see which LFS objects the pushed commits point to.
@@ -116,10 +122,10 @@ public final class CommandContext {
     changes.tables().tracker().runApplication(() -> changes.apply(change));
     record.addChanges(change);
     // The other site answers a handoff in the commit that applies it, so its accesses count too.
-    EarlyRecords.findHandoffScope(record, change)
+    Records.findHandoffScope(record, change)
         .ifPresent(scope -> {
           LeaseView.declareWrite(changes.tables(), scope);
-          ReviewLoans.declareAccesses(changes.tables(), site(), scope);
+          LentReviews.declareAccesses(changes.tables(), site(), scope);
         });
   }
 

@@ -55,7 +55,8 @@ public final class ReadSets {
       ProjectView view, String site, Command command) {
     MutableTables tables = openScratchTables(view);
     try {
-      CommandHandlers.handle(new CommandContext(tables, site, /* shardId= */ 0, command));
+      CommandHandlers.handle(
+          new CommandContext(tables, site, /* shardId= */ 0, command, ChangeAppliers::apply));
     } catch (RefusedException e) {
       if (e.getCode() == Code.NOT_OWNER && site.equals(view.site())) {
         return traceAtSite(view, e.getRefusal().getOwner(), command);

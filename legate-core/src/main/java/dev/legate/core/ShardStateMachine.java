@@ -19,10 +19,10 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
+import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
@@ -30,6 +30,7 @@ import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.RecordReceiver;
+import dev.legate.core.stream.Records;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,7 +180,7 @@ public final class ShardStateMachine {
     Outcome outcome = writeRecord(tables, command);
     List<Change> changes =
         outcome.records().stream()
-            .flatMap(logged -> EarlyRecords.flatten(logged.record()))
+            .flatMap(logged -> Records.flatten(logged.record()))
             .flatMap(record -> record.getChangesList().stream())
             .toList();
     Command response = newResponse(command, command.getTimeMillis()).build();
@@ -204,7 +205,7 @@ public final class ShardStateMachine {
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
     long timeMillis = Math.max(command.getTimeMillis(), records.getLast().record().getTimeMillis());
-    for (Review review : ReviewLoans.listReturnedReviews(view)) {
+    for (Review review : LentReviews.listReturnedReviews(view)) {
       Command response =
           newResponse(command, timeMillis)
               .setActor(ReviewLoans.getEndingActor(view, review))
@@ -225,7 +226,8 @@ public final class ShardStateMachine {
 
   private Outcome runHandler(
       MutableTables tables, Command command, Consumer<CommandContext> handler) {
-    CommandContext context = new CommandContext(tables, site, shardId, command);
+    CommandContext context =
+        new CommandContext(tables, site, shardId, command, ChangeAppliers::apply);
     handler.accept(context);
     return context.commit();
   }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.tls.NodeIdentity;
-import dev.legate.core.proto.HandoffPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +20,6 @@ import java.util.Map;
  * @param acknowledgementInterval how long acknowledgements are collected into one Raft entry
  * @param bulkConnections connections to each peer node for packs and backlog
  * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
- * @param fixedNumberBlock a positive value replaces adaptive reservations with blocks of this size;
- *     for comparison only (journal/number-reservations.md)
  */
 public record FederationConfig(
     List<String> sites,
@@ -33,20 +30,17 @@ public record FederationConfig(
     Duration acknowledgementInterval,
     int bulkConnections,
     long outboxLimitBytes,
-    int fixedNumberBlock,
     Leases leases) {
 
   /**
    * When leases move without an administrator.
    *
-   * @param handoff NEVER and ALWAYS are for comparison only (journal/shared-branches.md)
    * @param idleTime a forwarded push takes the lease of a branch that was not written for this long
    * @param minimumTenure how long a site keeps a branch that both sites write
    * @param maxUnacknowledgedHandoffs bounds the scopes that a cut can leave without a writer
    * @param adaptiveCreationScopes whether a prefix moves to the site that creates branches under it
    */
   public record Leases(
-      HandoffPolicy.Mode handoff,
       Duration idleTime,
       Duration minimumTenure,
       int maxUnacknowledgedHandoffs,
@@ -92,9 +86,7 @@ public record FederationConfig(
         Duration.ofMillis(250),
         4,
         100L << 30,
-        0,
-        new Leases(
-            HandoffPolicy.Mode.ADAPTIVE, Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
+        new Leases(Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }
 
   /** Throws {@link IllegalArgumentException} unless the names and the address are valid. */

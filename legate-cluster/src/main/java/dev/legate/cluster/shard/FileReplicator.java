@@ -131,10 +131,10 @@ final class FileReplicator {
             .openStream(TransferService.PULL_FILE)) {
       stream.send(request, TransferService.SILENCE_TIMEOUT);
       stream.finishSending();
-      Empty signOfLife;
+      Empty keepalive;
       do {
-        signOfLife = stream.receive(TransferService.SILENCE_TIMEOUT);
-      } while (signOfLife != null);
+        keepalive = stream.receive(TransferService.SILENCE_TIMEOUT);
+      } while (keepalive != null);
       return new Answer(node, Optional.empty());
     } catch (RuntimeException e) {
       return new Answer(node, Optional.of(String.valueOf(e.getMessage())));

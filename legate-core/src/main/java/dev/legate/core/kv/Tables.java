@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Typed reads of one project's tables. Every shard key starts with the 8-byte project ID. */
-public sealed class Tables permits MutableTables {
+public class Tables {
   private final KeyValueReader reader;
   private final long projectId;
 

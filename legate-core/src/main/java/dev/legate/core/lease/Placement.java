@@ -8,7 +8,7 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
-import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,7 @@ public final class Placement {
     }
     Set<String> scopes = new TreeSet<>(view.leases().listScopesOnLoan());
     view.leases().listPins().forEach(pin -> scopes.add(pin.getScope()));
-    ReviewLoans.listReviews(view).forEach(review -> scopes.add(Reviews.getScope(review)));
+    LentReviews.listReviews(view).forEach(review -> scopes.add(Reviews.getScope(review)));
     for (ProtectionRule rule : view.state().getProtectionRulesList()) {
       scopes.addAll(Protection.listForeignScopes(view, new BranchPattern(rule.getPattern())));
     }

@@ -2,7 +2,6 @@ package dev.legate.core.policy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
@@ -29,7 +28,6 @@ import java.util.Set;
  * blocks and creation scopes that the sites should hold before the next cut.
  */
 public final class ActivityAnalysis {
-  private static final String KEY = "federation/activity";
   private static final int MAX_RECORDS_PER_ANALYSIS = 10_000;
 
   /** A site that made this many consecutive writes is the only one that works on the project. */
@@ -43,7 +41,7 @@ public final class ActivityAnalysis {
 
   public ActivityAnalysis(ProjectView view) {
     this.view = view;
-    this.activity = readActivity(view).toBuilder();
+    this.activity = StoredActivity.readActivity(view).toBuilder();
     this.creations = new CreationScopes(activity.getCreations());
     long firstPosition =
         Math.max(activity.getPosition(), view.log().state().getTrimmedPosition()) + 1;
@@ -57,11 +55,6 @@ public final class ActivityAnalysis {
             });
   }
 
-  /** Returns the result of the last saved analysis. */
-  public static ProjectActivity readActivity(ProjectView view) {
-    return Messages.readLocal(view, KEY, ProjectActivity.parser());
-  }
-
   /** Returns whether {@code record} can change a plan. */
   public static boolean isRelevant(ProjectRecord record) {
     return record.getChangesList().stream()
@@ -72,12 +65,12 @@ public final class ActivityAnalysis {
         || isManualGrant(record);
   }
 
-  public List<ReserveNumbers> planRefills(NumberReservations policy) {
+  public List<ReserveNumbers> planRefills() {
     List<ReserveNumbers> refills = new ArrayList<>();
     for (SiteState site : view.state().getSitesList()) {
       if (!site.getRetired() && !site.getName().equals(view.site())) {
-        policy
-            .planRefill(ReviewNumbers.getLatestIncarnation(site), getRate(site.getName()))
+        NumberReservations.planRefill(
+                ReviewNumbers.getLatestIncarnation(site), getRate(site.getName()))
             .ifPresent(count ->
                 refills.add(
                     ReserveNumbers.newBuilder().setSite(site.getName()).setCount(count).build()));
@@ -88,7 +81,7 @@ public final class ActivityAnalysis {
 
   /** Returns the scopes that are not at the site which the last saved analysis chose for them. */
   public static List<Lease> planScopeMoves(ProjectView view) {
-    ProjectActivity activity = readActivity(view);
+    ProjectActivity activity = StoredActivity.readActivity(view);
     CreationScopes creations = new CreationScopes(activity.getCreations());
     Map<String, String> sitesByScope = creations.findMajoritySites();
     if (activity.getConsecutiveWriteCount() >= SOLE_WRITER_RECORD_COUNT
@@ -116,7 +109,7 @@ public final class ActivityAnalysis {
   public LocalWrite toLocalWrite() {
     ByteString value = activity.setCreations(creations.toHistory()).build().toByteString();
     return LocalWrite.newBuilder()
-        .addMutations(LocalMutation.newBuilder().setKey(KEY).setValue(value))
+        .addMutations(LocalMutation.newBuilder().setKey(StoredActivity.KEY).setValue(value))
         .build();
   }
 

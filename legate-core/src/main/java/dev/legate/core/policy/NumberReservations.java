@@ -9,12 +9,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 
-/**
- * Decides how many review numbers a replica holds.
- *
- * @param fixedBlockSize zero sizes the reserve by the review rate; a positive value ignores it
- */
-public record NumberReservations(int fixedBlockSize) {
+/** Decides how many review numbers a replica holds. */
+public final class NumberReservations {
   /** The length of cut that the reserve lasts for at the peak rate. */
   public static final int RESERVE_HOURS = 72;
 
@@ -28,6 +24,8 @@ public record NumberReservations(int fixedBlockSize) {
 
   /** A refill overshoots, so that the next review does not cause another. */
   private static final double REFILL_FACTOR = 1.25;
+
+  private NumberReservations() {}
 
   /** Returns {@code rate} with one more review, created at {@code timeMillis}. */
   public static ReviewRate addReview(ReviewRate rate, long timeMillis) {
@@ -53,14 +51,15 @@ public record NumberReservations(int fixedBlockSize) {
   }
 
   /** Returns the grant that a new {@code incarnation} of {@code replica} still needs, if any. */
-  public Optional<ReserveNumbers> planRestore(ProjectView view, String replica, int incarnation) {
+  public static Optional<ReserveNumbers> planRestore(
+      ProjectView view, String replica, int incarnation) {
     SiteState granted =
         view.findSite(replica)
             .map(ReviewNumbers::getLatestIncarnation)
             .filter(site -> site.getIncarnation() >= incarnation)
             .orElse(SiteState.getDefaultInstance());
     ReviewRate rate =
-        ActivityAnalysis.readActivity(view)
+        StoredActivity.readActivity(view)
             .getReviewRatesBySiteOrDefault(replica, ReviewRate.getDefaultInstance());
     return planRefill(granted, rate).stream()
         .mapToObj(count ->
@@ -73,19 +72,16 @@ public record NumberReservations(int fixedBlockSize) {
   }
 
   /** Returns the count to top the reserve of {@code site} up to, or empty if it has enough. */
-  public OptionalInt planRefill(SiteState site, ReviewRate rate) {
+  public static OptionalInt planRefill(SiteState site, ReviewRate rate) {
     int requiredCount =
-        fixedBlockSize > 0
-            ? Math.max(1, fixedBlockSize / 2)
-            : Math.clamp(
-                (long) Math.ceil(rate.getPeakPerHour() * RESERVE_HOURS),
-                ReviewNumbers.MINIMUM_RESERVE,
-                MAX_RESERVE);
+        Math.clamp(
+            (long) Math.ceil(rate.getPeakPerHour() * RESERVE_HOURS),
+            ReviewNumbers.MINIMUM_RESERVE,
+            MAX_RESERVE);
     if (ReviewNumbers.countReserved(site) >= requiredCount
         && ReviewNumbers.countNumbers(site.getOverflowNumbers()) > 0) {
       return OptionalInt.empty();
     }
-    return OptionalInt.of(
-        fixedBlockSize > 0 ? fixedBlockSize : (int) (requiredCount * REFILL_FACTOR));
+    return OptionalInt.of((int) (requiredCount * REFILL_FACTOR));
   }
 }

@@ -23,7 +23,7 @@ public record NumberReserve(
 
   public static List<NumberReserve> listAll(ProjectView view) {
     ProjectState state = view.state();
-    Map<String, ReviewRate> rates = ActivityAnalysis.readActivity(view).getReviewRatesBySiteMap();
+    Map<String, ReviewRate> rates = StoredActivity.readActivity(view).getReviewRatesBySiteMap();
     return state.getSitesList().stream()
         .filter(site -> !site.getRetired() && !site.getName().equals(state.getPrimary()))
         .map(ReviewNumbers::getLatestIncarnation)

@@ -3,20 +3,13 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.lease.LeaseView;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewLoan;
 import dev.legate.core.proto.ReviewOrBuilder;
-import dev.legate.core.ref.RefView;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Separates a review from its source branch's lease for a merge at another site. The branch stays
@@ -25,42 +18,12 @@ import java.util.stream.Stream;
 public final class ReviewLoans {
   private ReviewLoans() {}
 
-  /** Returns the reviews that are on loan. */
-  public static List<Review> listReviews(ProjectView view) {
-    return new ReviewView(view).listIndexed(ReviewIndex.ON_LOAN);
-  }
-
-  /** Returns the reviews for which this site must call {@link #endLoan}. */
-  public static List<Review> listReturnedReviews(ProjectView view) {
-    return listReviews(view).stream()
-        .filter(review -> view.leases().getOwner(Reviews.getScope(review)).equals(view.site()))
-        .filter(review -> view.leases().getOwner(Reviews.getSourceRef(review)).equals(view.site()))
-        .toList();
-  }
-
   /** Makes the review a scope of its own. The caller sets that scope's row in the same record. */
   public static void startLoan(CommandContext context, Review review) {
     long sourceVersion = context.view().refs().getState(Reviews.getSourceRef(review)).getVersion();
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.setLoan(ReviewLoan.newBuilder().setSourceVersion(sourceVersion));
     writer.commit();
-  }
-
-  /** Orders a handoff of {@code scope} like the start or end of a loan that it can cause. */
-  public static void declareAccesses(MutableTables tables, String site, String scope) {
-    // A view without tracking, because the handoff does not depend on these reads.
-    ProjectView view = new ProjectView(tables.reader(), site, tables.projectId());
-    Stream.concat(
-            Scopes.parseReviewNumber(scope)
-                .flatMap(new ReviewView(view)::findReview)
-                .filter(Reviews::followsBranch)
-                .stream(),
-            listReviews(view).stream().filter(review -> Reviews.getSourceRef(review).equals(scope)))
-        .forEach(review -> {
-          tables.tracker().addWrite(ReviewTables.REVIEWS, Key.of(review.getNumber()));
-          LeaseView.declareWrite(tables, Reviews.getSourceRef(review));
-          var _ = new RefView(tables).find(Reviews.getTargetRef(review));
-        });
   }
 
   /** Applies to the review what happened to its branch, and to the branch what the merge asked. */

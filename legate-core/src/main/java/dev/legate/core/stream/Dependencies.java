@@ -68,7 +68,7 @@ public final class Dependencies {
   }
 
   private void visitRecord(LoggedRecord logged) {
-    List<ProjectRecord> records = EarlyRecords.flatten(logged.record()).toList();
+    List<ProjectRecord> records = Records.flatten(logged.record()).toList();
     overtakable = records.stream().allMatch(Dependencies::isOvertakable);
     if (records.stream().anyMatch(this::isNeeded)) {
       selected.add(logged);

@@ -11,17 +11,13 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Applies a peer's records ahead of their stream, so that a waiting user does not wait for the rest
@@ -50,7 +46,7 @@ public final class EarlyRecords {
     }
     for (ByteString encoded : command.getEncodedRecordsList()) {
       ProjectRecord record = LoggedRecord.decode(encoded);
-      if (!RecordReceiver.isAuthorizedSender(view, sender, record)
+      if (!isAuthorizedSender(view, sender, record)
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
           || record.getFormatVersion() > FormatVersion.CURRENT) {
@@ -70,35 +66,11 @@ public final class EarlyRecords {
       return;
     }
     ProjectRecord record = LoggedRecord.decode(encoded);
-    ChangeContext embedded = new ChangeContext(context.tables(), context.view().site(), record);
+    ChangeContext embedded = context.withRecord(record);
     record.getChangesList().stream()
         .filter(change -> !change.hasNumbers())
         .forEach(embedded::apply);
     context.tables().put(APPLIED_EARLY, createKey(encoded), record.getSequence());
-  }
-
-  /** Returns whether the receiver must answer {@code record} before it applies the next one. */
-  public static boolean endsCommand(ProjectRecord record) {
-    return flatten(record)
-        .anyMatch(inner ->
-            inner.getChangesList().stream()
-                .anyMatch(change -> findHandoffScope(inner, change).isPresent()));
-  }
-
-  /** Returns the scope that a change of {@code record} recalls or gives to another site. */
-  public static Optional<String> findHandoffScope(ProjectRecordOrBuilder record, Change change) {
-    Lease lease = change.hasLeaseRecalled() ? change.getLeaseRecalled() : change.getLease();
-    return Optional.of(lease.getScope())
-        .filter(scope -> !scope.isEmpty() && !lease.getSite().equals(record.getOrigin()));
-  }
-
-  /** Returns {@code record} and the records embedded in it. */
-  public static Stream<ProjectRecord> flatten(ProjectRecord record) {
-    return Stream.concat(
-        Stream.of(record),
-        record.getChangesList().stream()
-            .filter(Change::hasEarlyRecord)
-            .flatMap(change -> flatten(LoggedRecord.decode(change.getEarlyRecord()))));
   }
 
   /** Returns the records that were applied early and that their stream has yet to reach. */
@@ -110,7 +82,7 @@ public final class EarlyRecords {
         .scanBackward(
             Long.MAX_VALUE,
             logged -> {
-              flatten(logged.record())
+              Records.flatten(logged.record())
                   .filter(record -> !VersionVectors.covers(applied, record))
                   .forEach(pending::add);
               return pending.size() < count;
@@ -137,5 +109,12 @@ public final class EarlyRecords {
 
   private static Key createKey(ByteString encoded) {
     return Key.of(HexFormat.of().formatHex(LoggedRecord.computeHash(encoded).toByteArray()));
+  }
+
+  /** The primary takes a replica's records only from that replica. */
+  static boolean isAuthorizedSender(ProjectView view, String sender, ProjectRecord record) {
+    String primary = view.state().getPrimary();
+    return !record.getOrigin().equals(view.site())
+        && sender.equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
   }
 }

@@ -46,7 +46,7 @@ public final class LogRetention {
             logged -> logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis(),
             logged -> {
               tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
-              EarlyRecords.flatten(logged.record())
+              Records.flatten(logged.record())
                   .forEach(record -> RequestTable.removeRecord(tables, record));
             });
     long recordPosition =

@@ -115,7 +115,7 @@ public final class LogView {
             .findPosition(requestId)
             .flatMap(this::find)
             .flatMap(logged ->
-                EarlyRecords.flatten(logged.record())
+                Records.flatten(logged.record())
                     .filter(record -> record.getRequestId().equals(requestId))
                     .findFirst());
   }

@@ -73,7 +73,7 @@ public final class LogWriter {
       tables.put(LogView.PAYLOADS, Key.of(position), payload);
     }
     long logicalTime = previous.getLogicalTime();
-    for (ProjectRecord applied : EarlyRecords.flatten(record).toList()) {
+    for (ProjectRecord applied : Records.flatten(record).toList()) {
       logicalTime = Math.max(logicalTime, applied.getLogicalTime());
       new RequestTable(tables, view.site()).addRecord(applied, position);
     }

@@ -2,6 +2,7 @@ package dev.legate.core.stream;
 
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
+import dev.legate.core.ChangeAppliers;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.FormatVersion;
@@ -37,7 +38,7 @@ public final class RecordReceiver {
   public RecordReceiver(MutableTables tables, String site, ApplyRecord delivery) {
     this.delivery = delivery;
     this.record = LoggedRecord.decode(delivery.getEncodedRecord());
-    this.context = new ChangeContext(tables, site, record);
+    this.context = new ChangeContext(tables, site, record, ChangeAppliers::apply);
     this.view = context.view();
     this.changes = EarlyRecords.listRemainingChanges(view, record, delivery.getEncodedRecord());
   }
@@ -78,7 +79,8 @@ public final class RecordReceiver {
         "a record of project %d was sent to project %d",
         record.getProjectId(),
         view.projectId());
-    if (!delivery.getRecovering() && !isAuthorizedSender(view, delivery.getSender(), record)) {
+    if (!delivery.getRecovering()
+        && !EarlyRecords.isAuthorizedSender(view, delivery.getSender(), record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "%s does not accept records of %s from %s"
@@ -143,12 +145,5 @@ public final class RecordReceiver {
   public static void respondToChanges(CommandContext response, List<Change> changes) {
     Leases.answerRecalls(response, changes);
     MissedStatuses.flagMerges(response, changes);
-  }
-
-  /** The primary takes a replica's records only from that replica. */
-  static boolean isAuthorizedSender(ProjectView view, String sender, ProjectRecord record) {
-    String primary = view.state().getPrimary();
-    return !record.getOrigin().equals(view.site())
-        && sender.equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
   }
 }

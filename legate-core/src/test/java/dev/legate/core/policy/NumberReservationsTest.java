@@ -14,16 +14,6 @@ import org.junit.jupiter.api.Test;
 class NumberReservationsTest extends TwoSiteFixture {
   private static final int REVIEWS_PER_HOUR = 150;
 
-  private NumberReservations policy = new NumberReservations(0);
-
-  @Test
-  void fixedBlockRunsOutInAnEightHourCut() {
-    policy = new NumberReservations(1000);
-    workConnected(REVIEWS_PER_HOUR);
-
-    assertThat(countOverflowNumbersInCut(8)).isEqualTo(349);
-  }
-
   @Test
   void adaptiveReserveLastsForA72HourCut() {
     workConnected(REVIEWS_PER_HOUR);
@@ -56,7 +46,7 @@ class NumberReservationsTest extends TwoSiteFixture {
       bangalore.deliverTo(frankfurt);
       ActivityAnalysis analysis = new ActivityAnalysis(frankfurt.view());
       analysis
-          .planRefills(policy)
+          .planRefills()
           .forEach(refill -> frankfurt.accept(Command.newBuilder().setReserveNumbers(refill)));
       frankfurt.accept(Command.newBuilder().setLocalWrite(analysis.toLocalWrite()));
       frankfurt.deliverTo(bangalore);

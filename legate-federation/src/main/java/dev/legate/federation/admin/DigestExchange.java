@@ -213,14 +213,12 @@ public final class DigestExchange {
   private void grantNumbers(int shardId, DigestRequest request, List<ProjectDigest> peerDigests) {
     // A recovering primary may still lack records of the replica that a third site holds.
     site.requireWritable();
-    NumberReservations policy = new NumberReservations(site.config().fixedNumberBlock());
     List<Command> commands = new ArrayList<>();
     try (ShardHandle shard = site.cluster().readShard(shardId)) {
       for (ProjectDigest digest : peerDigests) {
         ProjectView view = shard.requireProject(digest.getProjectId());
         if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
-          policy
-              .planRestore(view, request.getPeer(), request.getNewIncarnation())
+          NumberReservations.planRestore(view, request.getPeer(), request.getNewIncarnation())
               .ifPresent(reserve ->
                   commands.add(
                       site.newCommand(view.projectId()).setReserveNumbers(reserve).build()));

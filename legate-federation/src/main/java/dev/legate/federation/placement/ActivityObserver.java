@@ -7,8 +7,8 @@ import dev.legate.cluster.RecordListener;
 import dev.legate.core.ProjectView;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.ActivityAnalysis;
-import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.policy.NumberReserve;
+import dev.legate.core.policy.StoredActivity;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ReserveNumbers;
@@ -40,7 +40,6 @@ public final class ActivityObserver implements RecordListener {
   private final LocalSite site;
   private final Delegator delegator;
 
-  private final NumberReservations reservations;
   private final Counter refillCounter;
   private final Counter overflowCounter;
 
@@ -58,7 +57,6 @@ public final class ActivityObserver implements RecordListener {
     this.site = site;
     this.delegator = delegator;
 
-    this.reservations = new NumberReservations(site.config().fixedNumberBlock());
     this.refillCounter = meters.counter("legate.numbers.refills");
     this.overflowCounter = meters.counter("legate.numbers.overflow");
   }
@@ -131,15 +129,14 @@ public final class ActivityObserver implements RecordListener {
                 projectId,
                 view ->
                     !view.exists()
-                        || ActivityAnalysis.readActivity(view).getPosition()
-                            >= changed.position()));
+                        || StoredActivity.readActivity(view).getPosition() >= changed.position()));
   }
 
   private List<Command> analyzeProject(ProjectView view) {
     long projectId = view.projectId();
     ActivityAnalysis analysis = new ActivityAnalysis(view);
     List<Command> commands = new ArrayList<>();
-    for (ReserveNumbers refill : analysis.planRefills(reservations)) {
+    for (ReserveNumbers refill : analysis.planRefills()) {
       commands.add(site.newCommand(projectId).setReserveNumbers(refill).build());
       refillCounter.increment();
     }

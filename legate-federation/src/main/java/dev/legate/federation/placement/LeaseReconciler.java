@@ -15,8 +15,8 @@ import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.Project;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
@@ -91,7 +91,7 @@ public final class LeaseReconciler implements RecordListener {
         dirtyProjectIds.add(projectId);
       }
       records.stream()
-          .flatMap(logged -> EarlyRecords.flatten(logged.record()))
+          .flatMap(logged -> Records.flatten(logged.record()))
           .flatMap(record -> record.getChangesList().stream())
           .forEach(change -> observeChange(projectId, change));
     }

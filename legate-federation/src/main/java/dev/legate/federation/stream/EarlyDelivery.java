@@ -17,9 +17,9 @@ import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
@@ -156,7 +156,7 @@ public final class EarlyDelivery {
           Math.max(command.getCatalogVersion(), logged.record().getCatalogVersion()));
     } while (!unsent.isEmpty()
         && byteCount < MAX_PART_BYTES
-        && !EarlyRecords.endsCommand(part.getLast().record())
+        && !Records.endsCommand(part.getLast().record())
         && payloads.getLast().getFilesCount() == 0);
     command.setObjects(Payloads.merge(payloads));
 

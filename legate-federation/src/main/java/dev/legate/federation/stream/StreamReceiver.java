@@ -94,7 +94,7 @@ public final class StreamReceiver {
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
       delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
-      List<IncomingRecord> records = awaitTurn(new StreamKey(projectId, sender), delivery);
+      List<IncomingRecord> records = awaitDependencies(new StreamKey(projectId, sender), delivery);
       return records.isEmpty()
           ? readResult(projectId).build()
           : applyRecords(sender, projectId, records, delivery.getBacklog());
@@ -138,7 +138,7 @@ public final class StreamReceiver {
   }
 
   /** Returns the records to apply, which may include those of later deliveries. */
-  private List<IncomingRecord> awaitTurn(StreamKey key, Delivery delivery) {
+  private List<IncomingRecord> awaitDependencies(StreamKey key, Delivery delivery) {
     WaitingDeliveries.Entry entry = new WaitingDeliveries.Entry(delivery);
     awaitCatalog(key.projectId(), entry.getCatalogVersion());
     waiting.add(key, entry);

@@ -50,7 +50,7 @@ public final class ForwardReceiver {
     FederationConfig.Leases leases = site.config().leases();
     this.handoffPolicy =
         HandoffPolicy.newBuilder()
-            .setMode(leases.handoff())
+            .setMode(HandoffPolicy.Mode.ADAPTIVE)
             .setIdleMillis(leases.idleTime().toMillis())
             .setMinimumTenureMillis(leases.minimumTenure().toMillis())
             .build();
@@ -95,9 +95,7 @@ public final class ForwardReceiver {
     }
     Command command = push.build();
     CommandResult result = router.execute(command);
-    if (handoffPolicy.getMode() == HandoffPolicy.Mode.ADAPTIVE) {
-      starvationGuard.observePush(command, result);
-    }
+    starvationGuard.observePush(command, result);
     return result;
   }
 }

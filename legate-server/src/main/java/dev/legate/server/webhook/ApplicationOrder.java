@@ -8,6 +8,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -45,8 +46,7 @@ final class ApplicationOrder {
     }
     List<ProjectRecord> records = new ArrayList<>(List.of(entry.record()));
     ByteString position = LocalEntries.encodeCounter(entry.position());
-    for (ProjectRecord embedded :
-        EarlyRecords.flatten(entry.record()).skip(1).distinct().toList()) {
+    for (ProjectRecord embedded : Records.flatten(entry.record()).skip(1).distinct().toList()) {
       if (!isProcessed(RecordId.of(embedded), processed, entry.position())) {
         putMarker(embedded, position);
         records.add(embedded);

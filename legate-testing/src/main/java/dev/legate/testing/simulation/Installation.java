@@ -275,8 +275,8 @@ final class Installation {
   }
 
   private Optional<ReserveNumbers> planGrant(SimulatedSite replica) {
-    return new NumberReservations(/* fixedBlockSize= */ 0)
-        .planRestore(primary().view(), replica.name(), replica.getIncarnation());
+    return NumberReservations.planRestore(
+        primary().view(), replica.name(), replica.getIncarnation());
   }
 
   /** Lets a restored site write again once it has every record that another site could hold. */

@@ -3,7 +3,7 @@ package dev.legate.testing.simulation;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewResult;
-import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.stream.Records;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ final class Ledger {
 
   /** Notes a record at its origin. */
   void addRecord(ProjectRecord record) {
-    EarlyRecords.flatten(record)
+    Records.flatten(record)
         .skip(1)
         .forEach(embedded -> earlyRequestIds.add(embedded.getRequestId()));
     String requestId = record.getRequestId();

@@ -12,8 +12,8 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.stream.Dependencies;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -157,7 +157,7 @@ final class OvertakingCheck {
     List<ApplyEarly> parts = new ArrayList<>();
     for (LoggedRecord logged : records) {
       early.addEncodedRecords(logged.encoded());
-      if (EarlyRecords.endsCommand(logged.record())) {
+      if (Records.endsCommand(logged.record())) {
         parts.add(early.build());
         early.clearEncodedRecords();
       }

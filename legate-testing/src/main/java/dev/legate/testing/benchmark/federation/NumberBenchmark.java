@@ -19,9 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Opens reviews at the replica during a cut, in a busy project and in one without history. */
-@Command(
-    name = "numbers",
-    description = "Review numbers during a cut. Naive: --set federation.fixedNumberBlock=1000")
+@Command(name = "numbers", description = "Review numbers during a cut.")
 public final class NumberBenchmark extends FederationBenchmark {
   @Option(names = "--hourly-reviews", description = "Reviews in the hour before the cut.")
   private int hourlyCount = 150;

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "shared-branches",
     description = {
-      "Branches that both sites push. Naive: --set federation.leases.handoff=ALWAYS or NEVER",
+      "Branches that both sites push.",
       "Compress time with --set federation.leases.minimumTenure=1s"
     })
 public final class SharedBranchBenchmark extends FederationBenchmark {

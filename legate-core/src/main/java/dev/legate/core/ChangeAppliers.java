@@ -1,0 +1,48 @@
+package dev.legate.core;
+
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.kv.Key;
+import dev.legate.core.lease.Delegations;
+import dev.legate.core.lease.Leases;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Change;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.Refs;
+import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.site.Membership;
+import dev.legate.core.stream.EarlyRecords;
+
+/** Passes each kind of change to the code that applies it. */
+public final class ChangeAppliers {
+  private ChangeAppliers() {}
+
+  public static void apply(ChangeContext context, Change change) {
+    switch (change.getKindCase()) {
+      case REF -> Refs.apply(context, change.getRef());
+      case LEASE -> Leases.apply(context, change.getLease());
+      case LEASE_RECALLED -> context.checkFromPrimary("a recall");
+      case DELEGATION -> Delegations.apply(context, change.getDelegation());
+      case PIN -> Leases.applyPin(context, change.getPin());
+      case SITE -> Membership.apply(context, change.getSite());
+      case NUMBERS -> ReviewNumbers.apply(context, change.getNumbers());
+      case PROTECTION -> Protection.apply(context, change.getProtection());
+      case REVIEW -> ReviewStateMachine.apply(context, change.getReview());
+      case CATALOG -> {
+        context.checkFromPrimary("a catalog change");
+        CatalogStateMachine.apply(context, change.getCatalog());
+      }
+      case LFS_OBJECT ->
+          context
+              .tables()
+              .put(
+                  ProjectView.LFS_OBJECTS,
+                  Key.of(change.getLfsObject().getSha256()),
+                  change.getLfsObject());
+      case SETTING -> SiteSettings.apply(context, change.getSetting());
+      case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
+      case KIND_NOT_SET ->
+          throw new InvariantViolationException(
+              "the record has a change of an unknown kind; upgrade this site");
+    }
+  }
+}
