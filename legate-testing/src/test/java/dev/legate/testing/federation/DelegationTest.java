@@ -10,7 +10,10 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,20 +33,9 @@ class DelegationTest {
           ravi.login() + "-fix",
           ticketKey + "-9-x");
 
-  DelegationTest() {
-    TestProject known = cluster.createProjectWithMain(jonas, ravi);
-    for (int number = 1; number <= 3; number++) {
-      new TrackedBranch(ravi, known, ticketKey + "-" + number).push(bangalore);
-    }
-    for (String name : names) {
-      waitUntil(
-          "the delegation of " + name,
-          () -> new TrackedBranch(ravi, untouched, name).getOwner(bangalore).equals("bangalore"));
-    }
-  }
-
   @Test
   void namesWorkInAProjectThatIsFirstClonedDuringACut(@TempDir Path directory) {
+    learnNames();
     assertThat(frankfurt.api(jonas).get(untouched.legateApiPath("/leases")).toString())
         .doesNotContain(ravi.login(), ticketKey);
     cluster.cutLinkAndAwaitDetection();
@@ -67,11 +59,55 @@ class DelegationTest {
   }
 
   @Test
+  void onlyOneSiteCreatesANameWhileItsDelegationMoves() {
+    TestUser meera = cluster.createUser("meera");
+    String name = ravi.login() + "/x";
+    List<TestProject> projects =
+        Stream.generate(() -> cluster.createProjectWithMain(jonas, meera, ravi)).limit(30).toList();
+    cluster.awaitConvergence();
+    new TrackedBranch(ravi, untouched, "bangalore/first").push(bangalore);
+
+    List<TrackedBranch> created = new ArrayList<>();
+    for (TestProject project : projects) {
+      Map<TestSite, TrackedBranch> branches =
+          Map.of(
+              frankfurt,
+              new TrackedBranch(jonas, project, name),
+              bangalore,
+              new TrackedBranch(meera, project, name));
+      branches.entrySet().parallelStream()
+          .filter(entry ->
+              entry
+                  .getValue()
+                  .tryPush(entry.getKey(), TrackedBranch.SMALL_PUSH_BYTES)
+                  .isAcknowledged())
+          .forEachOrdered(entry -> created.add(entry.getValue()));
+    }
+    cluster.awaitConvergence();
+
+    assertThat(created).extracting(TrackedBranch::project).isEqualTo(projects);
+    created.forEach(branch -> cluster.sites().forEach(branch::verifyHistory));
+  }
+
+  @Test
   void anotherSiteCanUseTheNamesWhileConnected() {
+    learnNames();
     for (String name : names) {
       TrackedBranch branch = new TrackedBranch(jonas, untouched, name);
       branch.push(frankfurt);
       branch.verifyContent(frankfurt);
+    }
+  }
+
+  private void learnNames() {
+    TestProject known = cluster.createProjectWithMain(jonas, ravi);
+    for (int number = 1; number <= 3; number++) {
+      new TrackedBranch(ravi, known, ticketKey + "-" + number).push(bangalore);
+    }
+    for (String name : names) {
+      waitUntil(
+          "the delegation of " + name,
+          () -> new TrackedBranch(ravi, untouched, name).getOwner(bangalore).equals("bangalore"));
     }
   }
 }
