@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import org.eclipse.jgit.lib.ObjectId;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -44,6 +45,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   private static final int SHARED_PROJECT_COUNT = 10;
   private static final int COLLABORATOR_COUNT = 20;
   private static final int CREATOR_COUNT = 512;
+  private static final int UPLOADER_COUNT = 48;
+  private static final int MAX_UPLOAD_BYTES = 32 << 20;
   private static final int PROJECTS_PER_REPORT = 20_000;
 
   /** How clients reach a site. */
@@ -68,8 +71,13 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--idle-projects",
-      description = "Projects of one commit to add before the measurements are repeated.")
+      description = "Projects to add before the measurements are repeated.")
   private int idleProjectCount;
+
+  @Option(
+      names = "--idle-bytes",
+      description = "The total size of the idle projects. The size of each falls with its rank to the power of 0.6.")
+  private long idleBytes;
 
   @Option(
       names = "--clients",
@@ -226,7 +234,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     Latencies.Operation addProject =
         () -> {
           int index = nextIndex.getAndIncrement();
-          pushFirstCommit(createProject(cluster, users.get(index % USER_COUNT), "idle-" + index));
+          pushHistory(createProject(cluster, users.get(index % USER_COUNT), "idle-" + index), getIdleProjectBytes(index));
         };
     while (nextIndex.get() < idleProjectCount) {
       AtomicInteger remainingCount =
@@ -236,7 +244,7 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
           "New projects",
           () ->
               ClosedLoop.start(
-                      CREATOR_COUNT, () -> remainingCount.getAndDecrement() > 0, addProject)
+                      idleBytes > 0 ? UPLOADER_COUNT : CREATOR_COUNT, () -> remainingCount.getAndDecrement() > 0, addProject)
                   .join());
     }
   }
@@ -284,15 +292,21 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     return dataset.getProject(ThreadLocalRandom.current().nextInt(projectCount));
   }
 
-  private static void pushFirstCommit(Remote remote) throws IOException {
-    PackBuilder pack = new PackBuilder();
-    SyntheticCommit commit =
-        SyntheticCommit.createRoot(
-            pack, "README", UUID.randomUUID().toString().getBytes(UTF_8), "Add a README");
-    remote
-        .createClient()
-        .push(RefCommand.create("refs/heads/main", commit.id()), pack.build())
-        .requireAcknowledged();
+  private long getIdleProjectBytes(int index) {
+    double share = Math.pow((index + 1.0) / idleProjectCount, 0.4) - Math.pow((double) index / idleProjectCount, 0.4);
+    return Math.max(36, Math.round(idleBytes * share));
+  }
+
+  private static void pushHistory(Remote remote, long byteCount) throws IOException {
+    SyntheticCommit tip = null;
+    for (long remaining = byteCount; remaining > 0; remaining -= MAX_UPLOAD_BYTES) {
+      byte[] content = new byte[(int) Math.min(remaining, MAX_UPLOAD_BYTES)];
+      ThreadLocalRandom.current().nextBytes(content);
+      PackBuilder pack = new PackBuilder();
+      ObjectId oldId = tip == null ? ObjectId.zeroId() : tip.id();
+      tip = tip == null ? SyntheticCommit.createRoot(pack, "data", content, "Add data") : tip.createChild(pack, "data", content, "Update data");
+      remote.createClient().push(new RefCommand("refs/heads/main", oldId, tip.id()), pack.build()).requireAcknowledged();
+    }
   }
 
   private static Remote createProject(ClusterClient cluster, TestUser owner, String name) {
