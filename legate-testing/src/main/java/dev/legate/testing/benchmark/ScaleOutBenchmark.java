@@ -1,8 +1,6 @@
 package dev.legate.testing.benchmark;
 
-import org.eclipse.jgit.lib.ObjectId;
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
@@ -28,12 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -76,7 +74,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--idle-bytes",
-      description = "The total size of the idle projects. The size of each falls with its rank to the power of 0.6.")
+      description =
+          "The total size of the idle projects. The size of each falls with its rank to the power of 0.6.")
   private long idleBytes;
 
   @Option(
@@ -234,7 +233,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     Latencies.Operation addProject =
         () -> {
           int index = nextIndex.getAndIncrement();
-          pushHistory(createProject(cluster, users.get(index % USER_COUNT), "idle-" + index), getIdleProjectBytes(index));
+          pushHistory(
+              createProject(cluster, users.get(index % USER_COUNT), "idle-" + index),
+              getIdleProjectBytes(index));
         };
     while (nextIndex.get() < idleProjectCount) {
       AtomicInteger remainingCount =
@@ -244,7 +245,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
           "New projects",
           () ->
               ClosedLoop.start(
-                      idleBytes > 0 ? UPLOADER_COUNT : CREATOR_COUNT, () -> remainingCount.getAndDecrement() > 0, addProject)
+                      idleBytes > 0 ? UPLOADER_COUNT : CREATOR_COUNT,
+                      () -> remainingCount.getAndDecrement() > 0,
+                      addProject)
                   .join());
     }
   }
@@ -293,7 +296,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   }
 
   private long getIdleProjectBytes(int index) {
-    double share = Math.pow((index + 1.0) / idleProjectCount, 0.4) - Math.pow((double) index / idleProjectCount, 0.4);
+    double share =
+        Math.pow((index + 1.0) / idleProjectCount, 0.4)
+            - Math.pow((double) index / idleProjectCount, 0.4);
     return Math.max(36, Math.round(idleBytes * share));
   }
 
@@ -304,8 +309,14 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       ThreadLocalRandom.current().nextBytes(content);
       PackBuilder pack = new PackBuilder();
       ObjectId oldId = tip == null ? ObjectId.zeroId() : tip.id();
-      tip = tip == null ? SyntheticCommit.createRoot(pack, "data", content, "Add data") : tip.createChild(pack, "data", content, "Update data");
-      remote.createClient().push(new RefCommand("refs/heads/main", oldId, tip.id()), pack.build()).requireAcknowledged();
+      tip =
+          tip == null
+              ? SyntheticCommit.createRoot(pack, "data", content, "Add data")
+              : tip.createChild(pack, "data", content, "Update data");
+      remote
+          .createClient()
+          .push(new RefCommand("refs/heads/main", oldId, tip.id()), pack.build())
+          .requireAcknowledged();
     }
   }
 
