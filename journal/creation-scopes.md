@@ -34,3 +34,57 @@ that use different prefixes each keep theirs, which `CreationScopesTest` checks.
   still gets `refs/heads` if nobody else creates branches there.
 - An organization default is applied once to each project by a durable cursor, so it also covers
   projects with no history, and an administrator's later change in one project stays.
+
+## Real names
+
+`scripts/benchmark branch-names --nodes 1 --set federation.leases.minimumTenure=0s`, one run each, with
+alphagov/whitehall, ministryofjustice/laa-apply-for-legal-aid, matrix-org/matrix-js-sdk,
+DataDog/dd-sdk-android, alphagov/pay-connector, github/codeql-action,
+wordpress-mobile/WordPress-FluxC-Android, nextcloud/mail, openedx/course-discovery and
+hmcts/ccd-data-store-api, in that order. The users have synthetic logins, so personal prefixes must be
+learned. The target was 90% at each site, and it is missed.
+
+| Accepted in shared projects | Replica before | Replica after | Primary before | Primary after |
+|---|---|---|---|---|
+| `TICKET-1…` (51 and 37 names) | 94% | 100% | 0% | 5% |
+| `bot/…` (12 and 63) | 17% | 75% | 100% | 97% |
+| `directory/…` (115 and 133) | 98% | 94% | 52% | 62% |
+| Plain words (34 and 34) | 65% | 41% | 56% | 74% |
+| All (212 and 267) | 87% | 86% | 57% | 64% |
+
+With all authors at the replica, 478 of 479 names were accepted both before and after.
+
+We expected word prefixes to close most of the gap. They did not: in these repositories a whole team
+shares one ticket key, and everybody starts names with `fix-`. They help only where the sites use
+different keys. An offline replay of the same repositories, averaged over both sites and six assignments
+of authors, compared the policies. It used the test data too, so the figures above are not independent of it.
+
+| Policy | Accepted | Prefix rows in a project |
+|---|---|---|
+| Directories, three creations, two thirds | 73.0% | 12 |
+| Also the first word | 73.1% | 25 |
+| Also the first two words, such as `PAY-123-` | 72.9% | 25 |
+| The first word, after one creation | 74.1% | 219 |
+| The first word, after two creations, 55% | 75.7% | 51 |
+
+Only the lower majority mattered, so a lead of two creations replaced two thirds. The redirect exists for
+the remainder. It is off by default because the requested name does not exist afterwards.
+
+A prefix has the row `PAY-*`, not `PAY-`, because a stored branch may be named `PAY-`. Its row would have
+changed the owner of other names, and records in an outbox would have failed verification.
+
+## Projects without a history
+
+| Option | Cost | Result |
+|---|---|---|
+| Grant a user's scopes in each writable project | Rows for each user in each project | Not built |
+| Each project names the version of a shared table that it follows | A record in each project for each change | Not built |
+| A catalog entry, a barrier across all streams, and a claim on first use | Two catalog records, and one entry in each shard's log, for each batch | Chosen |
+
+Only prefixes that name a person or a ticket key are delegated. A delegated `fix-` would take that word
+from projects that only the other site works on. A protection rule such as `*` must claim every delegated
+scope that it covers, so such a project does get rows for each user.
+
+The simulator found two faults in the first design. A retired site's late records passed the barrier
+until each project had learned of the retirement. And a repeated request was refused for a missing claim
+although its first attempt had been accepted.
