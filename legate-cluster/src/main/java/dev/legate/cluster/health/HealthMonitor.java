@@ -27,6 +27,7 @@ public final class HealthMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration DISK_PROBE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WARM_UP_TIME = Duration.ofSeconds(90);
 
   /** In a larger site the peers take turns. */
   private static final int MAX_PINGS_PER_INTERVAL = 4;
@@ -86,6 +87,11 @@ public final class HealthMonitor implements AutoCloseable {
     return findHealth(node).filter(health -> !health.getWithdrawn()).isPresent();
   }
 
+  /** Returns the fraction of its usual load that {@code node} can take. */
+  public double getWarmUpProgress(String node) {
+    return findHealth(node).map(NodeHealth::getWarmUpProgress).orElse(0.0);
+  }
+
   /** Returns a peer that reaches {@code node}, if this node does not. */
   public Optional<String> findRelay(String node) {
     return isConnected(node) || !links.containsKey(node)
@@ -141,6 +147,9 @@ public final class HealthMonitor implements AutoCloseable {
             .setReady(readiness.getAsBoolean())
             .setDiskLatencyMicros(disk.computeLatencyMicros())
             .clearLinkLatencyMicros();
+    if (health.getReady()) {
+      health.setWarmUpProgress(Math.min(1, health.getWarmUpProgress() + 1.0 / WARM_UP_TIME.dividedBy(PING_INTERVAL)));
+    }
     Map<String, NodeHealth> reports = new HashMap<>();
     links.forEach((peer, link) ->
         link.findReport()

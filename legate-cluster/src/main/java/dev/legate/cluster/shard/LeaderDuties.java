@@ -34,8 +34,11 @@ public final class LeaderDuties {
    */
   private static final Duration HEALTHY_TIME_BEFORE_TRANSFER = Duration.ofSeconds(10);
 
+  /** A shard that commits fewer entries while it waits is no load for a node that is warming up. */
+  private static final int MIN_BUSY_ENTRIES = 50;
+
   /** At each check, the successor must have applied what was committed at the previous one. */
-  private record ScheduledTransfer(Deadline start, long commitIndex) {}
+  private record ScheduledTransfer(Deadline start, long firstCommitIndex, long commitIndex) {}
 
   private final NodeContext context;
   private final ShardRegistry shards;
@@ -146,7 +149,7 @@ public final class LeaderDuties {
     ScheduledTransfer transfer =
         Objects.requireNonNullElseGet(
             scheduledTransfers.remove(shardId),
-            () -> new ScheduledTransfer(Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), 0));
+            () -> new ScheduledTransfer(Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), status.getCommitIndex(), 0));
     Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
             .filter(context.consensus().health()::isHealthy)
@@ -156,11 +159,13 @@ public final class LeaderDuties {
     if (successor.isEmpty()) {
       return;
     }
-    if (transfer.start().isExpired()) {
+    boolean canTakeLoad = status.getCommitIndex() - transfer.firstCommitIndex() < MIN_BUSY_ENTRIES
+        || context.consensus().health().getWarmUpProgress(successor.get().getNode()) >= Placements.computeWeightRank(context.topology().get(), shardId);
+    if (transfer.start().isExpired() && canTakeLoad) {
       group.transferLeadership(successor.get().getNode());
     } else {
       scheduledTransfers.put(
-          shardId, new ScheduledTransfer(transfer.start(), status.getCommitIndex()));
+          shardId, new ScheduledTransfer(transfer.start(), transfer.firstCommitIndex(), status.getCommitIndex()));
     }
   }
 

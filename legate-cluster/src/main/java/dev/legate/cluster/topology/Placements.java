@@ -1,5 +1,6 @@
 package dev.legate.cluster.topology;
 
+import java.util.Comparator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.legate.cluster.SiteCluster;
@@ -56,6 +57,16 @@ public final class Placements {
         .filter(shard -> listHolders(shard).equals(listHolders(source)))
         .map(ShardPlacement::getId)
         .toList();
+  }
+
+  /** Returns the fraction of its preferred leader's project shards that precede this one in weight. */
+  public static double computeWeightRank(Topology topology, int shardId) {
+    List<String> leaders = PREFERRED_LEADERS.get(topology);
+    List<Integer> shardIds = listProjectShards(topology).stream()
+        .filter(id -> leaders.get(id).equals(leaders.get(shardId)))
+        .sorted(Comparator.comparingInt(id -> ShardWeights.getWeight(topology.getShards(id))))
+        .toList();
+    return shardIds.contains(shardId) ? (double) shardIds.indexOf(shardId) / shardIds.size() : 0;
   }
 
   /** Returns the member that leads the shard when work is spread evenly. */

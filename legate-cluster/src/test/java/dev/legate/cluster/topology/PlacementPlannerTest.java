@@ -91,6 +91,15 @@ class PlacementPlannerTest {
         .noneMatch(shard -> shard.getMembersList().containsAll(List.of("node-0", "node-1")));
   }
 
+  @Test
+  void ranksShardsOfOneLeaderFromLightestToHeaviest() {
+    Topology.Builder topology = runToCompletion(planSite(1, 2)).toBuilder();
+    topology.getShardsBuilder(1).setWeight(4);
+    topology.getShardsBuilder(2).setWeight(1);
+
+    assertThat(IntStream.of(0, 1, 2).mapToDouble(id -> Placements.computeWeightRank(topology.build(), id))).containsExactly(0.0, 0.5, 0.0);
+  }
+
   private List<ShardPlacement> listRebuildingShards(int nodeCount, String... lostNodes) {
     Predicate<String> isLost = List.of(lostNodes)::contains;
     Topology topology = runToCompletion(planSite(nodeCount, 20));

@@ -61,6 +61,18 @@ class StalledDiskTest {
   }
 
   @Test
+  void nodeWithHungDiskLeavesRequestsAndShardsToOthers() {
+    TestNode victim = findLeader();
+
+    cluster.disk(victim).injectFault(DiskFault.HUNG_SYNC);
+    await().atMost(TestCluster.TIMEOUT).until(() -> cluster.sumMetric(victim, "legate_cluster_withdrawn") == 1 && cluster.sumMetric(victim, "legate_cluster_shards_led") == 0);
+    assertThat(site.nodes()).filteredOn(node -> !node.isReady()).containsExactly(victim);
+
+    cluster.disk(victim).clearFault();
+    cluster.awaitReady(victim);
+  }
+
+  @Test
   void largePushToIdleShardSucceedsWhileOneDiskHangs() {
     TrackedBranch branch = new TrackedBranch(user, project, "large");
     for (int index = 0; index < site.nodes().size(); index++) {
