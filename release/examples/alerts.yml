@@ -20,6 +20,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not caught up with its site."
+      - alert: LegateNodeWithdrawn
+        expr: avg_over_time(legate_cluster_withdrawn[10m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a slow disk or network, and takes no requests."
       - alert: LegateFrequentElections
         expr: increase(legate_cluster_leadership_changes_total[15m]) > 50
         for: 15m

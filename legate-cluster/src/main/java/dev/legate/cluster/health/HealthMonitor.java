@@ -148,7 +148,8 @@ public final class HealthMonitor implements AutoCloseable {
             .setDiskLatencyMicros(disk.computeLatencyMicros())
             .clearLinkLatencyMicros();
     if (health.getReady()) {
-      health.setWarmUpProgress(Math.min(1, health.getWarmUpProgress() + 1.0 / WARM_UP_TIME.dividedBy(PING_INTERVAL)));
+      health.setWarmUpProgress(
+          Math.min(1, health.getWarmUpProgress() + 1.0 / WARM_UP_TIME.dividedBy(PING_INTERVAL)));
     }
     Map<String, NodeHealth> reports = new HashMap<>();
     links.forEach((peer, link) ->

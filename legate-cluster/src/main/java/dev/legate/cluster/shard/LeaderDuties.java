@@ -149,7 +149,9 @@ public final class LeaderDuties {
     ScheduledTransfer transfer =
         Objects.requireNonNullElseGet(
             scheduledTransfers.remove(shardId),
-            () -> new ScheduledTransfer(Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), status.getCommitIndex(), 0));
+            () ->
+                new ScheduledTransfer(
+                    Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), status.getCommitIndex(), 0));
     Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
             .filter(context.consensus().health()::isHealthy)
@@ -159,13 +161,17 @@ public final class LeaderDuties {
     if (successor.isEmpty()) {
       return;
     }
-    boolean canTakeLoad = status.getCommitIndex() - transfer.firstCommitIndex() < MIN_BUSY_ENTRIES
-        || context.consensus().health().getWarmUpProgress(successor.get().getNode()) >= Placements.computeWeightRank(context.topology().get(), shardId);
+    boolean canTakeLoad =
+        status.getCommitIndex() - transfer.firstCommitIndex() < MIN_BUSY_ENTRIES
+            || context.consensus().health().getWarmUpProgress(successor.get().getNode())
+                >= Placements.computeWeightRank(context.topology().get(), shardId);
     if (transfer.start().isExpired() && canTakeLoad) {
       group.transferLeadership(successor.get().getNode());
     } else {
       scheduledTransfers.put(
-          shardId, new ScheduledTransfer(transfer.start(), transfer.firstCommitIndex(), status.getCommitIndex()));
+          shardId,
+          new ScheduledTransfer(
+              transfer.start(), transfer.firstCommitIndex(), status.getCommitIndex()));
     }
   }
 

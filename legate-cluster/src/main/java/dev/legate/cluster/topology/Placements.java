@@ -1,6 +1,5 @@
 package dev.legate.cluster.topology;
 
-import java.util.Comparator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.legate.cluster.SiteCluster;
@@ -8,6 +7,7 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -59,13 +59,16 @@ public final class Placements {
         .toList();
   }
 
-  /** Returns the fraction of its preferred leader's project shards that precede this one in weight. */
+  /**
+   * Returns the fraction of its preferred leader's project shards that precede this one in weight.
+   */
   public static double computeWeightRank(Topology topology, int shardId) {
     List<String> leaders = PREFERRED_LEADERS.get(topology);
-    List<Integer> shardIds = listProjectShards(topology).stream()
-        .filter(id -> leaders.get(id).equals(leaders.get(shardId)))
-        .sorted(Comparator.comparingInt(id -> ShardWeights.getWeight(topology.getShards(id))))
-        .toList();
+    List<Integer> shardIds =
+        listProjectShards(topology).stream()
+            .filter(id -> leaders.get(id).equals(leaders.get(shardId)))
+            .sorted(Comparator.comparingInt(id -> ShardWeights.getWeight(topology.getShards(id))))
+            .toList();
     return shardIds.contains(shardId) ? (double) shardIds.indexOf(shardId) / shardIds.size() : 0;
   }
 

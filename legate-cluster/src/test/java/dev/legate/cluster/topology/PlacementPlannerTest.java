@@ -97,7 +97,10 @@ class PlacementPlannerTest {
     topology.getShardsBuilder(1).setWeight(4);
     topology.getShardsBuilder(2).setWeight(1);
 
-    assertThat(IntStream.of(0, 1, 2).mapToDouble(id -> Placements.computeWeightRank(topology.build(), id))).containsExactly(0.0, 0.5, 0.0);
+    assertThat(
+            IntStream.of(0, 1, 2)
+                .mapToDouble(id -> Placements.computeWeightRank(topology.build(), id)))
+        .containsExactly(0.0, 0.5, 0.0);
   }
 
   private List<ShardPlacement> listRebuildingShards(int nodeCount, String... lostNodes) {

@@ -65,7 +65,11 @@ class StalledDiskTest {
     TestNode victim = findLeader();
 
     cluster.disk(victim).injectFault(DiskFault.HUNG_SYNC);
-    await().atMost(TestCluster.TIMEOUT).until(() -> cluster.sumMetric(victim, "legate_cluster_withdrawn") == 1 && cluster.sumMetric(victim, "legate_cluster_shards_led") == 0);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            cluster.sumMetric(victim, "legate_cluster_withdrawn") == 1
+                && cluster.sumMetric(victim, "legate_cluster_shards_led") == 0);
     assertThat(site.nodes()).filteredOn(node -> !node.isReady()).containsExactly(victim);
 
     cluster.disk(victim).clearFault();
