@@ -8,6 +8,8 @@ public enum DiskFault {
   FAILED_WRITE,
   /** {@code fsync} and {@code fdatasync} fail with EIO. The written data stays readable. */
   FAILED_SYNC,
+  /** {@code fsync} and {@code fdatasync} take 50 ms longer. */
+  SLOW_SYNC,
   /** {@code fsync} and {@code fdatasync} block until the fault is cleared. */
   HUNG_SYNC
 }

@@ -189,6 +189,11 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     blockNodeRoutes(listSiteRoutes(node));
   }
 
+  /** Blocks the traffic between two nodes of a site, until {@link #reconnectNode} of either. */
+  public void separateNodes(TestNode first, TestNode second) {
+    blockNodeRoutes(Route.between(List.of(first.name()), List.of(second.name())));
+  }
+
   public void reconnectNode(TestNode node) {
     local.updateNetwork(conditions -> conditions.unblock(listSiteRoutes(node)));
   }

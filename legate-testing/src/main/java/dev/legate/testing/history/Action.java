@@ -20,8 +20,14 @@ sealed interface Action {
   /** A push that opens a review with a unique {@code title}. */
   record OpenReview(String title, int number) implements Action {}
 
-  /** A push of {@code commitId} as the second revision of an approved review, during its merge. */
+  /** A push of {@code commitId} as the second revision of a review, often during its merge. */
   record PushRevision(int number, String commitId, boolean toSourceBranch) implements Action {}
+
+  /** A second upload of the commit that opened a review, after a push of another revision. */
+  record RepeatUpload(int number) implements Action {}
+
+  /** The required status of a review's head, reported at the site that owns the review. */
+  record ReportStatus(int number, boolean successful) implements Action {}
 
   /** A read of or a search for a review, whose {@code title} is empty if it was not found. */
   record ReadReview(int number, String title, boolean merged) implements Action {}
@@ -41,8 +47,14 @@ sealed interface Action {
   /** A request to merge when ready, or its cancellation. Repeats share an idempotency key. */
   record SetAutoMerge(int number, boolean enabled) implements Action {}
 
-  /** A request to lease {@code scope} to {@code site}, which may own it unless it is unused. */
-  record MoveLease(String scope, String site, boolean unusedScope) implements Action {}
+  /**
+   * A grant, recall or pin of {@code scope}. {@code previousSite} is its owner if no other client
+   * uses the scope, and otherwise empty.
+   */
+  record MoveLease(String scope, String previousSite, String site) implements Action {}
+
+  /** The creation or the deletion of the only protection rule that covers {@code scope}. */
+  record SetProtection(String scope, boolean enabled) implements Action {}
 
   /** The creation of the operation's project. Repeats share an idempotency key. */
   record CreateProject(long id) implements Action {}

@@ -3,6 +3,8 @@ package dev.legate.testing.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,6 +23,22 @@ final class ApiReads {
             .toList();
     int finalCount = entries.findValuesAsText("final").lastIndexOf("true") + 1;
     return new Action.ReadRefHistory(ref, changes, finalCount);
+  }
+
+  static LeaseTable readLeaseTable(TestSite site, TestUser user, TestProject project) {
+    RestClient api = site.api(user);
+    List<LeaseTable.Row> rows =
+        api.getAllPages(project.legateApiPath("/leases"))
+            .valueStream()
+            .map(row ->
+                new LeaseTable.Row(
+                    row.path("scope").asText(),
+                    row.path("site").asText(),
+                    row.path("pinnedTo").asText(""),
+                    row.path("returnsTo").asText("")))
+            .toList();
+    JsonNode rules = api.getAllPages(project.legateApiPath("/protection-rules"));
+    return new LeaseTable(site.name(), project.fullName(), rows, rules.findValuesAsText("pattern"));
   }
 
   /** Returns the comments of a review, followed by its votes. */

@@ -31,8 +31,7 @@ final class AutoMergeClient {
   }
 
   private boolean setAutoMerge(ReviewPool.Entry review, boolean enabled) {
-    ClientContext sender =
-        context.forkAt(context.drawElement(context.workspace().cluster().sites()));
+    ClientContext sender = context.forkAt(context.drawSite());
     SetAutoMerge action = new SetAutoMerge(review.number(), enabled);
     String method = enabled ? "PUT" : "DELETE";
     String path = review.project().legateApiPath("/reviews/" + review.number() + "/auto-merge");

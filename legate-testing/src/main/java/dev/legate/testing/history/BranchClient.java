@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testing.history.Action.Fetch;
-import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
@@ -23,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Pushes, reads and fetches a few branches that the clients of all sites compete for. */
@@ -48,14 +49,20 @@ final class BranchClient {
     user = workspace.author();
   }
 
-  /** Returns a name in a site's scope or in no scope. Some names conflict as directory and file. */
+  /** Returns a name in a site's scope or in a shared one. Some conflict as directory and file. */
   String drawRef() {
-    long generation = context.recorder().getElapsedNanos() / GENERATION_INTERVAL.toNanos();
-    TestSite site =
-        context.drawPercent(70) ? context.site() : context.drawElement(workspace.cluster().sites());
-    String scope = context.drawPercent(50) ? "shared" : site.name();
+    TestSite site = context.drawPercent(70) ? context.site() : context.drawSite();
+    String prefix =
+        context.drawPercent(50) ? getSharedPrefix() : "refs/heads/" + site.name() + "/g";
     String suffix = context.drawElement(List.of("a", "a", "a", "b", "b/c"));
-    return "refs/heads/%s/g%d-%s".formatted(scope, generation, suffix);
+    return prefix + getGeneration() + "-" + suffix;
+  }
+
+  /** Returns a prefix that Legate may delegate by itself, of another form in each generation. */
+  String getSharedPrefix() {
+    List<String> prefixes =
+        List.of("shared/", "PAY-", user.login() + "/", "feature/PAY-", user.login() + "-");
+    return "refs/heads/" + prefixes.get(Math.floorMod(getGeneration(), prefixes.size()));
   }
 
   byte[] drawFileContent() {
@@ -73,7 +80,17 @@ final class BranchClient {
 
   void pushAtomically() {
     String ref = drawRef();
-    pushAndReadBack(List.of(ref, ref + "-pair"), this::drawFileContent);
+    // Independently drawn names often have different owners.
+    String pairedRef = (context.drawPercent(70) ? ref : drawRef()) + "-pair";
+    pushAndReadBack(List.of(ref, pairedRef), this::drawFileContent);
+  }
+
+  /** Creates {@code refs} at one new root commit. */
+  void createBranches(TestProject project, List<String> refs) {
+    PackBuilder pack = new PackBuilder();
+    ObjectId id = SyntheticCommit.createRoot(pack, "data", context.drawBytes(64), "Start").id();
+    List<RefCommand> commands = refs.stream().map(ref -> RefCommand.create(ref, id)).toList();
+    sendPush(project, commands, pack, /* discardsCommits= */ false);
   }
 
   void fetchRef() {
@@ -93,28 +110,6 @@ final class BranchClient {
     session.execute(
         new ReadRefHistory(ref, List.of(), 0),
         () -> ApiReads.readRefHistory(session.api(user), session.project(), ref));
-  }
-
-  /** Forces a handoff of a contended branch, or grants a replica a name that the primary owns. */
-  void moveLease() {
-    List<TestSite> sites = workspace.cluster().sites();
-    String unusedScope =
-        "refs/heads/%s/%s".formatted(sites.getFirst().name(), context.drawUniqueName());
-    MoveLease move =
-        context.drawPercent(25)
-            ? new MoveLease(unusedScope, sites.getLast().name(), /* unusedScope= */ true)
-            : new MoveLease(drawRef(), context.drawElement(sites).name(), /* unusedScope= */ false);
-    ClientSession session = context.openSession(context.drawProject());
-    session.execute(
-        move,
-        () -> {
-          session
-              .api(workspace.cluster().admin())
-              .post(
-                  session.project().legateApiPath("/leases/grant"),
-                  Map.of("scope", move.scope(), "site", move.site()));
-          return move;
-        });
   }
 
   Operation<ReadRef> readRef(TestProject project, String ref) {
@@ -137,6 +132,10 @@ final class BranchClient {
       throw new NotAcknowledgedException(Outcome.ofRejection(reasons), reasons);
     }
     return report;
+  }
+
+  private long getGeneration() {
+    return context.recorder().getElapsedNanos() / GENERATION_INTERVAL.toNanos();
   }
 
   private void pushAndReadBack(List<String> refs, Supplier<byte[]> drawContent) {
@@ -163,9 +162,11 @@ final class BranchClient {
   }
 
   /** Pushes, and then reads the first ref. */
-  void sendPush(
+  private void sendPush(
       TestProject project, List<RefCommand> commands, PackBuilder pack, boolean discardsCommits) {
-    Push push = new Push(commands.stream().map(BranchClient::toChange).toList(), discardsCommits);
+    // Reading every history of a large push would take minutes. All nodes must agree on its refs.
+    Stream<RefCommand> recorded = Stream.of(commands.getFirst(), commands.getLast()).distinct();
+    Push push = new Push(recorded.map(BranchClient::toChange).toList(), discardsCommits);
     ClientSession session = context.openSession(project);
     session.execute(
         push,
@@ -179,9 +180,22 @@ final class BranchClient {
   }
 
   private ObjectId createCommit(PackBuilder pack, ObjectId parentId, byte[] content) {
+    if (context.drawPercent(1)) {
+      return createCommitWithExtremeDate(pack, parentId);
+    }
     return new SyntheticCommit(parentId, workspace.root().files())
         .createChild(pack, "data", content, "Replace the data")
         .id();
+  }
+
+  /** Git accepts this date, but {@code Instant} cannot represent it. */
+  private ObjectId createCommitWithExtremeDate(PackBuilder pack, ObjectId parentId) {
+    String treeId = pack.addObject(Constants.OBJ_TREE, new byte[0]).name();
+    String identity = "Test Author <author@example.com> 1790000000000000000 +0000";
+    String commit =
+        "tree %s\nparent %s\nauthor %s\ncommitter %s\n\n%s\n"
+            .formatted(treeId, parentId.name(), identity, identity, context.drawUniqueName());
+    return pack.addObject(Constants.OBJ_COMMIT, Constants.encode(commit));
   }
 
   private String findDefect(ClientSession session, String id) throws IOException {

@@ -84,6 +84,10 @@ public final class CheckHistory implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Files.createDirectories(outputDirectory);
+    if (nodeCount > 3) {
+      // The injector waits until every shard has excluded the first node, but only some hold it.
+      faultKinds.remove(Fault.Kind.RESTART_SECOND_NODE);
+    }
     ClusterClient cluster =
         descriptorFile == null
             ? startCluster()

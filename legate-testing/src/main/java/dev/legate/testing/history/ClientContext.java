@@ -61,6 +61,10 @@ record ClientContext(
     return drawElement(workspace.projects());
   }
 
+  TestSite drawSite() {
+    return drawElement(workspace.cluster().sites());
+  }
+
   boolean drawPercent(int percent) {
     return random.nextInt(100) < percent;
   }

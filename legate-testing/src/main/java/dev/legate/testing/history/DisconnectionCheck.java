@@ -4,13 +4,12 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.MoveLease;
-import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** During a cut a site takes new reviews, but never acts on a guess about the other site. */
+/** During a cut a site never acts on a guess about the other site. */
 final class DisconnectionCheck extends Check {
   private final ListMultimap<ProjectKey<Integer>, Operation<Merge>> mergeAttempts;
 
@@ -23,7 +22,6 @@ final class DisconnectionCheck extends Check {
 
   @Override
   void run() {
-    history.selectAll(OpenReview.class).forEach(this::checkNeedsNoLink);
     for (Fault fault : history.faults()) {
       if (fault.kind() == Fault.Kind.CUT_LINK) {
         List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
@@ -34,12 +32,6 @@ final class DisconnectionCheck extends Check {
         checkMerges(cut);
         checkLeaseMoves(cut);
       }
-    }
-  }
-
-  private void checkNeedsNoLink(Operation<OpenReview> open) {
-    if (open.error().contains("disconnected") || open.error().contains("no review numbers")) {
-      report(Promise.AUTONOMY, "A new review failed for lack of the link", open);
     }
   }
 
@@ -75,7 +67,7 @@ final class DisconnectionCheck extends Check {
 
   private void checkLeaseMoves(History cut) {
     for (Operation<MoveLease> move : cut.selectAcknowledged(MoveLease.class)) {
-      if (move.action().unusedScope()) {
+      if (!move.action().previousSite().isEmpty()) {
         report(Promise.P5, "A lease moved during a cut", move, cut.faults());
       }
     }

@@ -25,7 +25,10 @@ final class FaultInjector {
   static final Set<Kind> SITE_FAULTS = EnumSet.range(Kind.KILL_NODE, Kind.RESTORE_SITE);
   static final Set<Kind> LINK_FAULTS = EnumSet.range(Kind.CUT_LINK, Kind.FLAP_LINK);
 
+  private static final Set<Kind> NODE_FAULTS =
+      EnumSet.range(Kind.KILL_NODE, Kind.RESTART_SECOND_NODE);
   private static final int FLAP_COUNT = 4;
+  private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
 
   private final TestCluster cluster;
   private final SiteOperator operator;
@@ -42,7 +45,7 @@ final class FaultInjector {
       Recorder recorder,
       RandomGenerator random) {
     this.cluster = cluster;
-    operator = new SiteOperator(cluster, site, workspace.membership(), recorder);
+    operator = new SiteOperator(cluster, site, workspace, recorder);
     clientPauseLock = workspace.requestLock().writeLock();
     this.schedule = schedule;
     this.recorder = recorder;
@@ -58,16 +61,20 @@ final class FaultInjector {
         switch (kind) {
           case KILL_NODE -> killNode(node);
           case STOP_NODE -> stopNode(node);
-          case PAUSE_NODE -> pauseNode(node);
+          case PAUSE_NODE, FREEZE_NODE -> pauseNode(node);
+          case DELAY_NODE -> delayNode(node);
           case ISOLATE_NODE -> isolateNode(node);
+          case SEPARATE_NODES -> separateNodes(node, nodes.get(1));
           case CUT_NODE_LINK -> cutNodeLink(node);
           case WIPE_NODE -> wipeNode(node);
           case ROLL_BACK_NODE -> rollBackNode(node);
+          case SLOW_DISK -> injectDiskFault(node, DiskFault.SLOW_SYNC);
           case HANG_DISK -> injectDiskFault(node, DiskFault.HUNG_SYNC);
           case FAIL_DISK ->
               injectDiskFault(
                   node, random.nextBoolean() ? DiskFault.FAILED_SYNC : DiskFault.FAILED_WRITE);
           case FILL_DISK -> injectDiskFault(node, DiskFault.FULL);
+          case RESTART_SECOND_NODE -> restartSecondNode(nodes);
           case CRASH_SITE -> crashSite();
           case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1));
           case ADD_AND_REMOVE_NODE -> addAndRemoveNode(node);
@@ -76,18 +83,29 @@ final class FaultInjector {
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
           case FLAP_LINK -> flapLink();
+          case MOVE_PROJECT -> throw new IllegalArgumentException("ProjectMover injects " + kind);
         };
     long startNanos = recorder.getElapsedNanos();
     boolean isSiteFault = SITE_FAULTS.contains(kind);
-    // A node takes several seconds to notice a hung disk or a silent link.
-    boolean isSilent = !isSiteFault || kind == Kind.HANG_DISK || kind == Kind.CUT_NODE_LINK;
-    sleepBetween(500, isSilent ? 10_000 : 4_000);
+    switch (kind) {
+      // A site needs about five seconds to route around a slow node.
+      case FREEZE_NODE, DELAY_NODE, SLOW_DISK -> sleepBetween(5_000, 12_000);
+      // A node takes several seconds to notice a hung disk or a silent connection.
+      case SEPARATE_NODES, CUT_NODE_LINK, HANG_DISK -> sleepBetween(500, 10_000);
+      default -> sleepBetween(500, isSiteFault ? 4_000 : 10_000);
+    }
     String target = isSiteFault ? node.name() : "link";
     if (kind == Kind.RESTORE_SITE) {
       operator.awaitRecovery();
       target = node.site();
     }
-    recorder.addFault(new Fault(kind, target, startNanos, recorder.getElapsedNanos()));
+    // In a larger site, a request that a healthy node proxies can be lost with the faulty one.
+    List<String> servingNodes =
+        NODE_FAULTS.contains(kind) && nodes.size() == 3
+            ? nodes.stream().skip(kind == Kind.SEPARATE_NODES ? 0 : 1).map(TestNode::name).toList()
+            : List.of();
+    recorder.addFault(
+        new Fault(kind, target, startNanos, recorder.getElapsedNanos(), servingNodes));
     undo.run();
     if (isSiteFault) {
       operator.awaitRecovery();
@@ -119,9 +137,25 @@ final class FaultInjector {
     return cluster.process(node)::resume;
   }
 
+  private Runnable delayNode(TestNode node) {
+    RepeatingTasks stalls = new RepeatingTasks(recorder);
+    stalls.startTask(() -> {
+      cluster.isolateNode(node);
+      Uninterruptibles.sleepUninterruptibly(RETRANSMISSION_TIMEOUT);
+      cluster.reconnectNode(node);
+      Uninterruptibles.sleepUninterruptibly(RETRANSMISSION_TIMEOUT);
+    });
+    return stalls::close;
+  }
+
   private Runnable isolateNode(TestNode node) {
     cluster.isolateNode(node);
     return () -> cluster.reconnectNode(node);
+  }
+
+  private Runnable separateNodes(TestNode first, TestNode second) {
+    cluster.separateNodes(first, second);
+    return () -> cluster.reconnectNode(first);
   }
 
   private Runnable cutNodeLink(TestNode node) {
@@ -143,6 +177,26 @@ final class FaultInjector {
   private Runnable injectDiskFault(TestNode node, DiskFault fault) {
     cluster.disk(node).injectFault(fault);
     return cluster.disk(node)::clearFault;
+  }
+
+  private Runnable restartSecondNode(List<TestNode> nodes) {
+    List<TestNode> survivors = nodes.subList(1, 3);
+    TestNode second = survivors.getFirst();
+    boolean isRollback = random.nextBoolean();
+    if (isRollback) {
+      saveDisk(second);
+    }
+    Runnable undo = killNode(nodes.getFirst());
+    operator.awaitExclusion(survivors);
+    cluster.process(second).kill();
+    if (isRollback) {
+      cluster.rollBackDisk(second);
+    } else if (random.nextBoolean()) {
+      cluster.wipeNode(second);
+    }
+    cluster.startNode(second);
+    operator.awaitExclusion(survivors);
+    return undo;
   }
 
   private Runnable crashSite() {
@@ -197,10 +251,9 @@ final class FaultInjector {
   private Runnable restoreSite() {
 
     boolean isBackupOutdated = random.nextInt(3) > 0;
-    if (isBackupOutdated) {
-      operator.createBackup();
-      sleepBetween(1_000, 4_000);
-    }
+    operator.createBackup();
+    String hookPath = operator.createHook();
+    sleepBetween(1_000, 4_000);
     clientPauseLock.lock();
     try {
       if (isBackupOutdated) {
@@ -213,8 +266,14 @@ final class FaultInjector {
       clientPauseLock.unlock();
     }
 
-    operator.restoreBackup();
-    return schedule::endRestore;
+    operator.restoreBackup(
+        isBackupOutdated
+            ? shuffle(operator.listManifests()).getFirst()
+            : operator.getBackupDirectory());
+    return () -> {
+      operator.deleteRestoredHook(hookPath);
+      schedule.endRestore();
+    };
   }
 
   private Runnable cutLink() {

@@ -9,9 +9,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.Polling;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,13 +73,17 @@ final class HistoryRun {
     random = new SplittableRandom(settings.seed());
   }
 
-  /** Configures a cluster in which a short run also reaches catch-up from snapshots. */
+  /**
+   * Configures a cluster in which a short run also reaches snapshots and the exclusion of silent
+   * nodes.
+   */
   static TestCluster.Builder configureCluster() {
     return TestCluster.builder()
         .partitionable()
         .roundTripTime(Duration.ofMillis(190))
         // Slow enough that cuts often fall in the middle of a large pack.
         .bandwidth(20_000_000)
+        .config("cluster.exclusionDelay", "3s")
         .config("cluster.raftLogRetentionBytes", 1 << 20);
   }
 
@@ -106,6 +113,11 @@ final class HistoryRun {
         if (workspace.cluster() instanceof TestCluster cluster) {
           startInjectors(injectors, cluster);
           expectedKinds = settings.faultKinds();
+        }
+        if (settings.faultKinds().contains(Fault.Kind.MOVE_PROJECT)) {
+          for (int index = 0; index < workspace.cluster().sites().size(); index++) {
+            injectors.startTask(new ProjectMover(createContext(index))::moveProject);
+          }
         }
         while (!clients.isStopped() && !injectors.isStopped() && !isComplete(expectedKinds)) {
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
@@ -209,6 +221,7 @@ final class HistoryRun {
     } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));
     }
+    verifyStreams();
     try {
       finalStates = new FinalStateReader(workspace, recorder, cloneDirectory).readStates();
     } catch (CommandException | AssertionError e) {
@@ -224,11 +237,39 @@ final class HistoryRun {
   }
 
   private List<Violation> awaitLeasePlacement(History history) {
-    RestClient api = workspace.cluster().primary().api(workspace.author());
-    Supplier<List<Violation>> check = () -> new LeaseCheck(history, api).findViolations();
+    Supplier<List<Violation>> check =
+        () -> new LeaseCheck(history, readLeaseTables(history)).findViolations();
     return Polling.waitUntil(ClusterClient.TIMEOUT, () -> check.get().isEmpty())
         ? List.of()
         : check.get();
+  }
+
+  private List<LeaseTable> readLeaseTables(History history) {
+    TestUser user = workspace.author();
+    List<LeaseTable> tables = new ArrayList<>();
+    for (ProjectState state : history.finalStates()) {
+      for (TestSite site : workspace.cluster().sites()) {
+        if (workspace.membership().getMembers(site).node(0).name().equals(state.node())) {
+          String name = state.project().substring(user.login().length() + 1);
+          tables.add(ApiReads.readLeaseTable(site, user, new TestProject(user.login(), name)));
+        }
+      }
+    }
+    return tables;
+  }
+
+  private void verifyStreams() {
+    for (TestSite site : workspace.cluster().sites()) {
+      ProcessResult result = site.runCli(workspace.cluster().admin(), "site", "verify");
+      if (!result.isSuccessful()) {
+        recorder.addViolation(
+            Violation.of(
+                Promise.P1,
+                "A stream differs, is stopped or is stalled",
+                site.name(),
+                result.output()));
+      }
+    }
   }
 
   private void awaitAutoMerges() {

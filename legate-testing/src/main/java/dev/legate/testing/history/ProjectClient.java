@@ -1,17 +1,23 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.client.PackBuilder;
-import dev.legate.testing.client.RefCommand;
-import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testing.history.Action.CreateProject;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Creates projects, which writes to the catalog, and pushes one branch to each. */
+/** Creates projects, which writes to the catalog, and pushes new branches to each. */
 final class ProjectClient {
   private static final String NAME_PREFIX = "created-";
+
+  /**
+   * The command that creates this many long names is below the size limit, and its record above.
+   */
+  private static final int LARGE_PUSH_REF_COUNT = 2_100;
+
+  private static final String LONG_SUFFIX = ("/" + "x".repeat(245)).repeat(4);
 
   private final ClientContext context;
   private final BranchClient branches;
@@ -29,13 +35,22 @@ final class ProjectClient {
 
   void createAndPush() {
     TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
-    if (context.sendWithRepeats(() -> createProject(project))) {
-      PackBuilder pack = new PackBuilder();
-      SyntheticCommit root =
-          SyntheticCommit.createRoot(pack, "data", context.drawBytes(64), "Start");
-      String ref = "refs/heads/" + context.site().name() + "/first";
-      branches.sendPush(
-          project, List.of(RefCommand.create(ref, root.id())), pack, /* discardsCommits= */ false);
+    if (!context.sendWithRepeats(() -> createProject(project))) {
+      return;
+    }
+    String prefix = "refs/heads/" + context.site().name() + "/";
+    branches.createBranches(project, List.of(prefix + "first"));
+    if (context.workspace().largePushLimiter().tryAcquire()) {
+      branches.createBranches(
+          project,
+          IntStream.range(0, LARGE_PUSH_REF_COUNT)
+              .mapToObj(index -> prefix + index + LONG_SUFFIX)
+              .toList());
+    }
+    // No site has a lease row for the personal name yet, and at most one may create it.
+    for (TestSite site : context.workspace().cluster().sites()) {
+      new BranchClient(context.forkAt(site))
+          .createBranches(project, List.of("refs/heads/" + user.login() + "/first"));
     }
   }
 

@@ -16,8 +16,10 @@ enum Promise {
   P6,
   /** Every advertised ref can be fetched completely. */
   P7,
-  /** A push to {@code refs/for/} or to a new name in the site's own scope never needs the link. */
+  /** New reviews, comments, statuses and pushes in the site's own scope never need the link. */
   AUTONOMY,
+  /** While one node of three is faulty, the other two acknowledge those writes. */
+  AVAILABILITY,
   /** Webhook events arrive at least once and in order, and a repeat has the same delivery ID. */
   WEBHOOKS,
   /** No node exits on its own, and the cluster recovers from every fault without an operator. */

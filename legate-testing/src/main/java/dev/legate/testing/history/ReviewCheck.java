@@ -8,6 +8,7 @@ import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
+import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class ReviewCheck extends Check {
     checkReviewsAndRevisions();
     checkComments();
     checkMerges();
+    checkFailingStatuses();
     history.listReferenceStates().stream()
         .filter(state -> !ProjectClient.isCreatedByClient(state.project()))
         .forEach(this::checkProtectedBranch);
@@ -65,7 +67,11 @@ final class ReviewCheck extends Check {
       if (!isDuplicate) {
         reviews.addEffect(review.title(), number);
       }
+      if (Set.copyOf(review.revisions()).size() < review.revisions().size()) {
+        report(Promise.P6, "A repeated upload replaced a later revision", number, review);
+      }
       review.revisions().stream()
+          .distinct()
           .skip(isDuplicate ? 0 : 1)
           .forEach(id -> revisions.addEffect(id, number));
     });
@@ -135,6 +141,16 @@ final class ReviewCheck extends Check {
     }
     cancellations.checkEntries();
     return canceledNumbers;
+  }
+
+  /** Clients report a failure only before the first attempt to merge, and no success after it. */
+  private void checkFailingStatuses() {
+    for (Operation<ReportStatus> status : history.selectAcknowledged(ReportStatus.class)) {
+      ProjectState.Review review = finalReviews.get(status.qualify(status.action().number()));
+      if (!status.action().successful() && review != null && review.merged()) {
+        report(Promise.P5, "A merge missed a failing status of the review's owner", status);
+      }
+    }
   }
 
   private void checkProtectedBranch(ProjectState state) {

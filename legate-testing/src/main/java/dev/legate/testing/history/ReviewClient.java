@@ -16,6 +16,8 @@ import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
+import dev.legate.testing.history.Action.RepeatUpload;
+import dev.legate.testing.history.Action.ReportStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +75,19 @@ final class ReviewClient {
     return Optional.of(review);
   }
 
+  void reviseAndRepeatUpload() {
+    openReview(context.drawProject())
+        .filter(review -> review.ref().equals(UPLOAD_REF))
+        .ifPresent(review -> {
+          pushRevision(review);
+          ClientSession session = context.openSession(review.project());
+          RefCommand command = RefCommand.create(UPLOAD_REF, review.headId());
+          session.execute(
+              new RepeatUpload(review.number()),
+              () -> new RepeatUpload(sendPush(session, command, new PackBuilder())));
+        });
+  }
+
   void addComment() {
     pool.drawOpened(context).ifPresent(this::addComment);
   }
@@ -114,11 +129,15 @@ final class ReviewClient {
     Client client = context.drawPercent(WEB_FORM_PERCENT) ? Client.WEB_FORM : Client.BUILT_IN;
     // Without an expected head, only the approval rule keeps a new revision out.
     String expectedHead = context.drawPercent(50) ? review.headId().name() : "";
+    // Requests go to the review's owner, because a push from another site could move its lease.
+    ReviewClient ownerClient =
+        new ReviewClient(context.forkAt(workspace.cluster().site(review.ownerSite())), pool);
+    if (context.drawPercent(20)) {
+      ownerClient.reportStatus(review, /* successful= */ false);
+    }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (context.drawPercent(35)) {
-        // The push goes to the review's owner, because one from another site could move its lease.
-        ClientContext racer = context.forkAt(workspace.cluster().site(review.ownerSite()));
-        executor.execute(() -> new ReviewClient(racer, pool).pushRevision(review));
+        executor.execute(() -> ownerClient.pushRevision(review));
         context.sleepAround(MEAN_RACE_DELAY);
       }
       context.sendWithRepeats(() -> sendMerge(review, client, expectedHead));
@@ -126,13 +145,32 @@ final class ReviewClient {
     readReview(review);
   }
 
-  /** Returns whether the vote was acknowledged. */
+  /** Returns whether the vote and the required status were acknowledged. */
   boolean approveReview(ReviewPool.Entry review) {
     String body = context.drawUniqueName();
     String path = "/pulls/" + review.number() + "/reviews";
     Map<String, String> vote =
         Map.of("event", "APPROVE", "body", body, "commit_id", review.headId().name());
-    return context.sendWithRepeats(() -> postComment(review, path, body, vote));
+    return context.sendWithRepeats(() -> postComment(review, path, body, vote))
+        && reportStatus(review, /* successful= */ true);
+  }
+
+  @CanIgnoreReturnValue
+  private boolean reportStatus(ReviewPool.Entry review, boolean successful) {
+    ReportStatus status = new ReportStatus(review.number(), successful);
+    String path = review.project().apiPath("/statuses/" + review.headId().name());
+    Map<String, String> body =
+        Map.of("context", Workspace.REQUIRED_STATUS, "state", successful ? "success" : "failure");
+    String key = context.drawUniqueName();
+    return context.sendWithRepeats(() -> {
+      ClientSession session = context.openSession(review.project());
+      return session.execute(
+          status,
+          () -> {
+            session.sendIdempotent(workspace.reviewer(), "POST", path, body, key);
+            return status;
+          });
+    });
   }
 
   private void pushRevision(ReviewPool.Entry review) {

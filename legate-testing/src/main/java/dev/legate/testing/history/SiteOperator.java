@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.legate.cli.CommandException;
-import dev.legate.cli.local.LocalFiles;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
@@ -12,10 +12,13 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Follows the runbook at one site. A command that fails aborts the run. */
 final class SiteOperator {
@@ -24,12 +27,14 @@ final class SiteOperator {
   private final TestCluster cluster;
   private final TestSite site;
   private final Membership membership;
+  private final String hooksPath;
   private final Recorder recorder;
 
-  SiteOperator(TestCluster cluster, TestSite site, Membership membership, Recorder recorder) {
+  SiteOperator(TestCluster cluster, TestSite site, Workspace workspace, Recorder recorder) {
     this.cluster = cluster;
     this.site = site;
-    this.membership = membership;
+    membership = workspace.membership();
+    hooksPath = workspace.projects().getFirst().apiPath("/hooks");
     this.recorder = recorder;
   }
 
@@ -55,21 +60,65 @@ final class SiteOperator {
     awaitRemoval(lostNode);
   }
 
+  /** Adds an incremental backup. Those that are kept reach back before the site's last restore. */
   void createBackup() {
-    LocalFiles.deleteRecursively(getBackupFile());
-    runCommand("backup", "create", getBackupFile().toString());
+    runCommand("backup", "create", "--keep=3", getBackupDirectory().toString());
   }
 
-  /** Replaces the data of all nodes with the latest backup, and starts them. */
-  void restoreBackup() {
+  Path getBackupDirectory() {
+    return cluster.local().getDirectory().root().resolve(site.name() + "-backups");
+  }
 
-    cluster.restoreSite(getMembers(), getBackupFile());
+  List<Path> listManifests() {
+    try (Stream<Path> files = Files.list(getBackupDirectory())) {
+      return files.filter(file -> file.toString().endsWith(".manifest")).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates an inactive webhook, which is a setting of this site alone, and returns its path. */
+  String createHook() {
+    Map<String, Object> hook = Map.of("active", false, "config", Map.of("url", site.url()));
+    return hooksPath + "/" + site.api(cluster.admin()).post(hooksPath, hook).path("id").asLong();
+  }
+
+  void deleteRestoredHook(String path) {
+    RestResponse response = getMembers().node(0).api(cluster.admin()).send("DELETE", path, null);
+    if (response.status() != 204) {
+      recorder.addViolation(
+          Violation.of(Promise.WEBHOOKS, "A restore lost a webhook", site.name(), path, response));
+    }
+  }
+
+  /** Replaces the data of all nodes with {@code backup}, and starts them. */
+  void restoreBackup(Path backup) {
+    runCommand("backup", "verify", getBackupDirectory().toString());
+    cluster.restoreSite(getMembers(), backup);
     getMembers().nodes().forEach(cluster::startNode);
   }
 
   /** Waits until the site has no problem, and every shard is on the nodes that should hold it. */
   void awaitRecovery() {
     awaitCondition("recover", () -> listProblems().isEmpty());
+  }
+
+  /** Waits until {@code nodes} serve all of their shards without the third member. */
+  void awaitExclusion(List<TestNode> nodes) {
+    awaitCondition(
+        "serve with only " + nodes.stream().map(TestNode::name).toList(),
+        () -> nodes.stream().allMatch(this::servesWithExcludedMember));
+  }
+
+  private boolean servesWithExcludedMember(TestNode node) {
+    try {
+      return node.isReady()
+          && cluster.sumMetric(node, "legate_cluster_shards_recovering") == 0
+          && cluster.sumMetric(node, "legate_cluster_shards_excluding")
+              == cluster.sumMetric(node, "legate_cluster_shards_held");
+    } catch (CommandException e) {
+      return false;
+    }
   }
 
   private void joinSpareNode(String... command) {
@@ -184,9 +233,5 @@ final class SiteOperator {
 
   private Path getConfigFile(TestNode node) {
     return cluster.local().getDirectory().configFile(node.name());
-  }
-
-  private Path getBackupFile() {
-    return cluster.local().getDirectory().root().resolve(site.name() + ".zip");
   }
 }

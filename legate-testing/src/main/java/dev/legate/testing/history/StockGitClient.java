@@ -12,13 +12,20 @@ import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Clones a contended branch, commits and pushes, with the installed Git, OpenSSH and Git LFS. */
 final class StockGitClient {
   private static final int LFS_FILE_BYTES = 20_000;
+
+  /** Takes longer to cross the link than a client needs to clone. */
+  private static final int LARGE_LFS_FILE_BYTES = 1 << 20;
+
   private static final Pattern INCOMPLETE_PACK =
       Pattern.compile("did not send all necessary objects|unresolved delta|bad object");
 
@@ -35,14 +42,11 @@ final class StockGitClient {
   void cloneAndPush() {
     TestProject project = context.drawProject();
     String ref = branches.drawRef();
-    OpenSsh ssh = requireNonNull(context.workspace().sshClientsBySite().get(context.site().name()));
-    StockGit git =
-        ssh.configure(StockGit.inDirectory(directory)).withTimeout(ClientSession.TIMEOUT);
+    StockGit git = prepareEmptyDirectory();
     Operation<ReadRef> clone = cloneBranch(git, openSession(project), ref);
     if (clone.wasAcknowledged()) {
-      if (context.drawPercent(50)) {
-        // With the default of eight retries, a node that is down would exceed the timeout.
-        git.run("config", "lfs.transfer.maxRetries", "1");
+      boolean usesLfs = context.drawPercent(50);
+      if (usesLfs) {
         fetchLfsObjects(git, openSession(project), clone.action());
         commitLfsFile(git);
       }
@@ -52,8 +56,32 @@ final class StockGitClient {
       if (context.drawPercent(50)) {
         fetchBranch(git, openSession(project), context.drawPercent(50) ? ref : branches.drawRef());
       }
+      if (usesLfs) {
+        new StockGitClient(context.forkAt(context.drawSite()), branches, directory)
+            .cloneWithLfsObjects(project, ref);
+      }
     }
     LocalFiles.deleteRecursively(directory);
+  }
+
+  private void cloneWithLfsObjects(TestProject project, String ref) {
+    StockGit git = prepareEmptyDirectory();
+    Operation<ReadRef> clone = cloneBranch(git, openSession(project), ref);
+    if (clone.wasAcknowledged()) {
+      fetchLfsObjects(git, openSession(project), clone.action());
+    }
+  }
+
+  private StockGit prepareEmptyDirectory() {
+    LocalFiles.deleteRecursively(directory);
+    OpenSsh ssh = requireNonNull(context.workspace().sshClientsBySite().get(context.site().name()));
+    String hosts =
+        Stream.concat(Stream.of(context.site()), context.site().nodes().stream())
+            .map(endpoint -> endpoint.url().getHost())
+            .collect(Collectors.joining(","));
+    return ssh.configure(StockGit.inDirectory(directory))
+        .withEnvironment("no_proxy", hosts)
+        .withTimeout(ClientSession.TIMEOUT);
   }
 
   private Operation<ReadRef> cloneBranch(StockGit git, ClientSession session, String ref) {
@@ -102,7 +130,9 @@ final class StockGitClient {
   }
 
   private void fetchLfsObjects(StockGit git, ClientSession session, ReadRef branch) {
-    git.run("remote", "set-url", "origin", getUrl(session));
+    // With the default of eight retries, a node that is down would exceed the timeout.
+    git.run("config", "lfs.transfer.maxRetries", "1");
+    setOrigin(git, session);
     Fetch complete = new Fetch(branch.ref(), branch.id(), "");
     session.execute(
         complete,
@@ -120,11 +150,12 @@ final class StockGitClient {
     git.run("lfs", "install", "--local");
     git.run("lfs", "track", "asset.bin");
     git.run("add", ".gitattributes");
-    git.commitFile("asset.bin", context.drawBytes(LFS_FILE_BYTES), "Replace the asset");
+    int length = context.drawPercent(5) ? LARGE_LFS_FILE_BYTES : LFS_FILE_BYTES;
+    git.commitFile("asset.bin", context.drawBytes(length), "Replace the asset");
   }
 
   private void pushChange(StockGit git, ClientSession session, RefChange change) {
-    git.run("remote", "set-url", "origin", getUrl(session));
+    setOrigin(git, session);
     Push push = new Push(List.of(change), /* discardsCommits= */ false);
     // The lease fixes the old ID, which Git would otherwise take from a later advertisement.
     String lease = "--force-with-lease=%s:%s".formatted(change.ref(), change.oldId());
@@ -143,6 +174,14 @@ final class StockGitClient {
             && node.sshPort() > 0
             && context.drawPercent(70);
     return session.withClient(usesSsh ? Client.STOCK_GIT_SSH : Client.STOCK_GIT_HTTP);
+  }
+
+  private void setOrigin(StockGit git, ClientSession session) {
+    git.run("remote", "set-url", "origin", getUrl(session));
+    // Over SSH, a node directs LFS to its own host name, which only the local nodes can resolve.
+    URI url = session.endpoint().url();
+    String key = "http.http://%s:%d.proxy".formatted(session.endpoint().name(), url.getPort());
+    git.run("config", key, url.toString());
   }
 
   private String getUrl(ClientSession session) {

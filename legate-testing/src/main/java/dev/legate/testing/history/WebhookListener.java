@@ -13,12 +13,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP server on loopback that records the {@code push} events of each site. */
 final class WebhookListener implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** The attempts of one event that a restarting receiver fails, in about half a minute. */
+  private static final int OUTAGE_ATTEMPT_COUNT = 6;
+
   private final List<ProjectKey<String>> hooks = new ArrayList<>();
+
+  /**
+   * The delivery that meets the one outage of a receiver, during which its hook gets status 500.
+   */
+  private @Nullable Delivery firstDelivery;
+
+  private int firstDeliveryAttemptCount;
   private final HttpServer server;
   private final Recorder recorder;
 
@@ -56,7 +67,7 @@ final class WebhookListener implements AutoCloseable {
   private void recordDelivery(TestSite site, HttpExchange exchange) throws IOException {
     try (exchange) {
       JsonNode event = JSON.readTree(exchange.getRequestBody());
-      recorder.addDelivery(
+      Delivery delivery =
           new Delivery(
               site.name(),
               event.at("/repository/full_name").asText(),
@@ -64,8 +75,24 @@ final class WebhookListener implements AutoCloseable {
               new RefChange(
                   event.path("ref").asText(),
                   event.path("before").asText(),
-                  event.path("after").asText())));
-      exchange.sendResponseHeaders(204, -1);
+                  event.path("after").asText()));
+      boolean isAccepted = acceptDelivery(delivery);
+      if (isAccepted) {
+        recorder.addDelivery(delivery);
+      }
+      exchange.sendResponseHeaders(isAccepted ? 204 : 500, -1);
     }
+  }
+
+  private synchronized boolean acceptDelivery(Delivery delivery) {
+    if (firstDelivery == null) {
+      firstDelivery = delivery;
+    }
+    if (firstDeliveryAttemptCount > OUTAGE_ATTEMPT_COUNT
+        || !delivery.site().equals(firstDelivery.site())
+        || !delivery.project().equals(firstDelivery.project())) {
+      return true;
+    }
+    return delivery.equals(firstDelivery) && ++firstDeliveryAttemptCount > OUTAGE_ATTEMPT_COUNT;
   }
 }

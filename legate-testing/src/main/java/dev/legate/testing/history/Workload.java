@@ -17,13 +17,16 @@ final class Workload {
     this.meanThinkTime = meanThinkTime;
     BranchClient branches = new BranchClient(context);
     ReviewClient reviews = new ReviewClient(context, pool);
+    LeaseClient leases = new LeaseClient(context, branches);
     addStep(26, branches::pushOneRef);
     addStep(5, branches::pushAtomically);
     addStep(10, new StockGitClient(context, branches, cloneDirectory)::cloneAndPush);
     addStep(15, branches::fetchRef);
     addStep(6, branches::readRefHistory);
-    addStep(6, branches::moveLease);
+    addStep(4, leases::moveContendedScope);
+    addStep(4, leases::changeUnusedScope);
     addStep(12, reviews::openReview);
+    addStep(2, reviews::reviseAndRepeatUpload);
     addStep(14, reviews::addComment);
     addStep(5, reviews::mergeReview);
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);

@@ -2,6 +2,7 @@ package dev.legate.testing.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
@@ -13,6 +14,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +40,12 @@ record Workspace(
     Map<String, OpenSsh> sshClientsBySite,
     Map<String, WebForms> webFormsBySite,
     Membership membership,
-    ReadWriteLock requestLock) {
+    ReadWriteLock requestLock,
+    RateLimiter largePushLimiter) {
   static final String PROTECTED_REF = "refs/heads/main";
+  static final String REQUIRED_STATUS = "ci";
+
+  private static final Duration LARGE_PUSH_INTERVAL = Duration.ofMinutes(2);
 
   static Workspace create(ClusterClient cluster, int projectCount, Path directory)
       throws IOException {
@@ -71,7 +77,10 @@ record Workspace(
           .put(
               project.apiPath("/branches/main/protection"),
               Map.of(
-                  "required_pull_request_reviews", Map.of("required_approving_review_count", 1)));
+                  "required_pull_request_reviews",
+                  Map.of("required_approving_review_count", 1),
+                  "required_status_checks",
+                  Map.of("contexts", List.of(REQUIRED_STATUS))));
       projects.add(project);
     }
     cluster.awaitConvergence();
@@ -85,7 +94,8 @@ record Workspace(
         sshClients,
         webForms,
         new Membership(cluster),
-        new ReentrantReadWriteLock());
+        new ReentrantReadWriteLock(),
+        RateLimiter.create(1.0 / LARGE_PUSH_INTERVAL.toSeconds()));
   }
 
   boolean isInitialProject(TestProject project) {

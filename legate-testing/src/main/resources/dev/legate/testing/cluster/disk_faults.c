@@ -17,7 +17,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { CURRENT_OFFSET = -1, POLL_INTERVAL_MICROS = 5000 };
+enum { CURRENT_OFFSET = -1, POLL_INTERVAL_MICROS = 5000, SLOW_SYNC_MICROS = 50000 };
 
 static char directory[PATH_MAX];
 static char control_link[PATH_MAX + sizeof ".fault"];
@@ -87,6 +87,9 @@ static int get_sync_error(int descriptor) {
   struct stat status;
   if (!describe_file(descriptor, path, &status)) {
     return 0;
+  }
+  if (has_fault(path, "SLOW_SYNC")) {
+    usleep(SLOW_SYNC_MICROS);
   }
   if (has_fault(path, "HUNG_SYNC")) {
     record_hit(path, 0);

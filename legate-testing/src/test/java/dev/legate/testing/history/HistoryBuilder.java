@@ -48,6 +48,14 @@ final class HistoryBuilder {
     faults.add(new Fault(Fault.Kind.CUT_LINK, "link", startNanos, ++nowNanos));
   }
 
+  /** The endpoint of {@code servingSite} stands for a healthy node. */
+  void duringNodeFault(String servingSite, Runnable addOperations) {
+    long startNanos = ++nowNanos;
+    addOperations.run();
+    faults.add(
+        new Fault(Fault.Kind.PAUSE_NODE, "node", startNanos, ++nowNanos, List.of(servingSite)));
+  }
+
   /** Appends to the final state. */
   void apply(RefChange... changes) {
     for (RefChange change : changes) {

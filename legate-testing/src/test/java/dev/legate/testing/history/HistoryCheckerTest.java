@@ -17,6 +17,7 @@ import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
+import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -222,7 +223,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsLeaseChangeDuringCut() {
-    history.duringCut(() -> history.acknowledge(PRIMARY, new MoveLease(REF, REPLICA, true)));
+    history.duringCut(() -> history.acknowledge(PRIMARY, new MoveLease(REF, PRIMARY, REPLICA)));
 
     assertViolations("P5: A lease moved during a cut");
   }
@@ -335,7 +336,7 @@ class HistoryCheckerTest {
   void detectsNewReviewThatNeededTheLink() {
     history.add(REPLICA, new OpenReview("title", 0), Outcome.REFUSED, "frankfurt is disconnected");
 
-    assertViolations("AUTONOMY: A new review failed for lack of the link");
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
   }
 
   @Test
@@ -364,6 +365,49 @@ class HistoryCheckerTest {
     history.deliverEvent("1", A_TO_B);
 
     assertViolations("WEBHOOKS: Events differ from a ref's history");
+  }
+
+  @Test
+  void detectsFailedLocalWriteOnlyAtHealthyNode() {
+    history.duringNodeFault(
+        REPLICA,
+        () -> {
+          history.add(REPLICA, new OpenReview("local", 0), Outcome.UNKNOWN);
+          history.add(REPLICA, createPush(CREATE_A), Outcome.UNKNOWN);
+          history.add(PRIMARY, new OpenReview("other endpoint", 0), Outcome.UNKNOWN);
+        });
+
+    assertViolations("AVAILABILITY: A local write to a healthy node failed during PAUSE_NODE");
+  }
+
+  @Test
+  void excusesRefusalOfSiteBranchOnlyAfterUnrefusedMove() {
+    String ref = "refs/heads/bangalore/topic";
+    Push push = createPush(new RefChange(ref, ABSENT, "a"));
+    for (Outcome outcome : List.of(Outcome.REFUSED, Outcome.UNKNOWN)) {
+      history.add(PRIMARY, new MoveLease(ref, "", PRIMARY), outcome);
+      history.add(REPLICA, push, Outcome.REFUSED, "frankfurt is disconnected");
+    }
+
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
+  }
+
+  @Test
+  void detectsMergeAfterFailingStatus() {
+    history.acknowledge(PRIMARY, new ReportStatus(1, /* successful= */ false));
+    mergeDuringCut(PRIMARY, PRIMARY);
+
+    assertViolations("P5: A merge missed a failing status of the review's owner");
+  }
+
+  @Test
+  void detectsRepeatedUploadThatBecameRevision() {
+    history.acknowledge(REPLICA, new OpenReview("title", 1));
+    history.acknowledge(REPLICA, new PushRevision(1, "b", /* toSourceBranch= */ false));
+    history.addFinalReview(
+        new ProjectState.Review(1, "title", false, List.of("a", "b", "a"), List.of(), List.of()));
+
+    assertViolations("P6: A repeated upload replaced a later revision");
   }
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {

@@ -1,0 +1,85 @@
+package dev.legate.testing.history;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.base.Splitter;
+import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.OpenReview;
+import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.PushRevision;
+import dev.legate.testing.history.Action.RepeatUpload;
+import dev.legate.testing.history.Action.ReportStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** A write that its site owns needs neither the link nor any one node of three. */
+final class AvailabilityCheck extends Check {
+  private static final Pattern NEEDS_LINK = Pattern.compile("disconnected|no review numbers");
+  private static final Pattern NEEDS_NODE = Pattern.compile("majority|unavailable|overloaded");
+
+  private final LeaseMoves moves;
+
+  /** An atomic push borrows leases if its refs have different owners. */
+  private final Map<ProjectKey<String>, Operation<?>> firstBorrowerByRef = new HashMap<>();
+
+  AvailabilityCheck(History history) {
+    super(history);
+    moves = new LeaseMoves(history);
+  }
+
+  @Override
+  void run() {
+    history.selectAll(Push.class).stream()
+        .filter(push -> push.action().changes().size() > 1)
+        .sorted(comparingLong(Operation::startNanos))
+        .forEachOrdered(this::recordLoans);
+    history.operations().stream()
+        .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
+        .forEach(this::checkFailure);
+  }
+
+  private void recordLoans(Operation<Push> push) {
+    List<String> refs = push.action().changes().stream().map(RefChange::ref).toList();
+    String site = Splitter.on('/').splitToList(refs.getFirst()).get(2);
+    if (!refs.stream().allMatch(ref -> isOwnedBySite(ref, site, push))) {
+      refs.forEach(ref -> firstBorrowerByRef.putIfAbsent(push.qualify(ref), push));
+    }
+  }
+
+  private void checkFailure(Operation<?> write) {
+    if (NEEDS_LINK.matcher(write.error()).find()) {
+      report(Promise.AUTONOMY, "A local write failed for lack of the link", write);
+    } else if (write.outcome() != Outcome.REFUSED || NEEDS_NODE.matcher(write.error()).find()) {
+      history.faults().stream()
+          .filter(fault -> fault.servingNodes().contains(write.endpoint()) && fault.overlaps(write))
+          .findFirst()
+          .ifPresent(fault ->
+              report(
+                  Promise.AVAILABILITY,
+                  "A local write to a healthy node failed during " + fault.kind(),
+                  write,
+                  fault));
+    }
+  }
+
+  private boolean isLocalWrite(Operation<?> operation) {
+    return switch (operation.action()) {
+      case OpenReview _, RepeatUpload _, Comment _, ReportStatus _ -> true;
+      // A merge may borrow the review, but never its source branch.
+      case PushRevision push -> push.toSourceBranch();
+      case Push push ->
+          push.changes().stream()
+              .allMatch(change -> isOwnedBySite(change.ref(), operation.site(), operation));
+      default -> false;
+    };
+  }
+
+  private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
+    Operation<?> borrower = firstBorrowerByRef.get(write.qualify(ref));
+    return LeaseMoves.covers("refs/heads/" + site, ref)
+        && (borrower == null || write.endedBefore(borrower))
+        && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
+  }
+}
