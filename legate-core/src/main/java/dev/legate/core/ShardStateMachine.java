@@ -63,6 +63,11 @@ public final class ShardStateMachine {
       transaction.writeTo(buffer);
       return outcome;
     } catch (RefusedException e) {
+      if (e.getCode() == Code.NOT_OWNER && command.hasAttemptOffer()) {
+        RequestTable requests =
+            new RequestTable(new MutableTables(buffer, command.getProjectId()), site);
+        return refuse(new RefusedException(requests.acceptOffer(command, e.getRefusal())));
+      }
       return refuse(e);
     } catch (UncheckedIOException e) {
       // This node's storage has failed, and other nodes may evaluate the command differently.

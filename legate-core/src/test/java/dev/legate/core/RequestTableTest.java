@@ -53,6 +53,18 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
+  void storesOfferedAttemptWithTheRefusalUnlessItsPeerIsExcluded() {
+    Command.Builder offering = request.toBuilder();
+    offering.getAttemptOfferBuilder().setId("first").addExcludedPeers(frankfurt.name);
+    assertThat(bangalore.expectRefusal(offering, Code.NOT_OWNER).getAttemptId()).isEmpty();
+
+    offering.getAttemptOfferBuilder().clearExcludedPeers();
+    assertThat(bangalore.expectRefusal(offering, Code.NOT_OWNER).getAttemptId()).isEqualTo("first");
+    assertThat(bangalore.expectRefusal(offering, Code.ATTEMPT_UNANSWERED).getOwner())
+        .isEqualTo(frankfurt.name);
+  }
+
+  @Test
   void endsOnlyTheNamedAttempt() {
     bangalore.accept(buildBegin(request.toBuilder(), "second"));
 

@@ -1,7 +1,5 @@
 package dev.legate.federation;
 
-import static dev.legate.core.RefusedException.requireAccepted;
-
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -37,7 +35,6 @@ import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
 import dev.legate.federation.write.ProjectInitializer;
-import dev.legate.federation.write.RemoteAttempts;
 import dev.legate.federation.write.SiteCalls;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
@@ -50,7 +47,6 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
-  private final RemoteAttempts attempts;
   private final SiteCalls calls;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
@@ -79,12 +75,10 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             new CallOrdering(site, streams, new EarlyDelivery(site, transport, meters)),
             watcher);
-    attempts = new RemoteAttempts(site, links, calls);
     handoffs = new HandoffLimiter(site, links, meters);
     initializer = new ProjectInitializer(site, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
-    router =
-        new CommandRouter(site, links, transport, calls, leaseSteps, initializer, attempts, meters);
+    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, meters);
     new ForwardReceiver(site, router, handoffs).registerMethods(calls);
 
     delegator = new Delegator(site, links, calls, initializer);
@@ -215,23 +209,21 @@ public final class FederationNode implements Federation, AutoCloseable {
       SiteMethod<Q, CommandResult> method,
       Q request,
       String... subjects) {
-    Command identity = createIdentity(projectId, requestId);
-    attempts.settleAttempt(identity);
-    return attempts.runAttempt(
-        identity,
+    return router.callSite(
         callee,
-        attempt ->
-            requireAccepted(calls.call(callee, projectId, attempt, method, request, subjects)));
+        projectId,
+        requestId,
+        attempt -> calls.call(callee, projectId, attempt, method, request, subjects));
   }
 
   @Override
   public void requireAnswered(long projectId, String requestId, Refusal refusal) {
-    attempts.requireAnswered(createIdentity(projectId, requestId), refusal);
+    router.requireAnswered(projectId, requestId, refusal);
   }
 
   @Override
   public void closePush(Command push, String reason) {
-    attempts.closeRequest(push, reason);
+    router.closeRequest(push, reason);
   }
 
   @Override
@@ -264,10 +256,6 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public void close() {
     tasks.close();
-  }
-
-  private static Command createIdentity(long projectId, String requestId) {
-    return Command.newBuilder().setProjectId(projectId).setRequestId(requestId).build();
   }
 
   /** Returns whether {@code command} changes only data that never leaves this site. */

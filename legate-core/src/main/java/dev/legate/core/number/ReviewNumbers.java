@@ -55,12 +55,6 @@ public final class ReviewNumbers {
     return countReserved(site) > 0 || countNumbers(site.getOverflowNumbers()) > 0;
   }
 
-  /** Returns whether {@code refusal} says that the site has no review number left. */
-  public static boolean isExhaustion(Refusal refusal) {
-    // No other refusal with this code names a site. A push replaces the subject with its ref.
-    return refusal.getCode() == Code.UNAVAILABLE && !refusal.getOwner().isEmpty();
-  }
-
   public static boolean isOverflow(int number) {
     return number % SPAN_SIZE >= OVERFLOW_OFFSET;
   }
@@ -152,7 +146,7 @@ public final class ReviewNumbers {
     } else {
       throw new RefusedException(
           Refusal.newBuilder()
-              .setCode(Code.UNAVAILABLE)
+              .setCode(Code.NUMBERS_EXHAUSTED)
               .setOwner(view.state().getPrimary())
               .setMessage(
                   "%s has no review numbers until %s grants a block"

@@ -1,12 +1,15 @@
 package dev.legate.core.request;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.AttemptOffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.RequestStep;
@@ -50,12 +53,11 @@ public final class RequestTable {
       earlier = pushCopies.admitCommand(command);
     }
     // A push of another generation is a request of its own, which may succeed here during a cut.
-    if (earlier.isEmpty()
-        && view.findUnanswered(command)
-            .filter(attempt ->
-                attempt.getPushGeneration().equals(command.getPushPart().getGeneration()))
-            .isPresent()) {
-      throw refuseUnanswered();
+    if (earlier.isEmpty()) {
+      refuseIfPresent(
+          view.findUnanswered(command)
+              .filter(attempt ->
+                  attempt.getPushGeneration().equals(command.getPushPart().getGeneration())));
     }
     return earlier;
   }
@@ -90,6 +92,28 @@ public final class RequestTable {
       case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "the request step has no kind");
     }
     return Optional.empty();
+  }
+
+  /** Stores the attempt that an admitted command offers, and returns its completed refusal. */
+  public Refusal acceptOffer(Command command, Refusal notOwner) {
+    ProjectView project = new ProjectView(tables, site);
+    AttemptOffer offer = command.getAttemptOffer();
+    String peer = project.isPrimary() ? notOwner.getOwner() : project.state().getPrimary();
+    Refusal.Builder refusal =
+        notOwner.toBuilder().setLogPosition(project.log().state().getPosition());
+    if (!offer.getId().isEmpty()
+        && !offer.getExcludedPeersList().contains(peer)
+        && view.findUnanswered(command).isEmpty()) {
+      putAttempt(
+          command,
+          Attempt.newBuilder()
+              .setId(offer.getId())
+              .setRequestId(command.getRequestId())
+              .setCallee(peer)
+              .build());
+      refusal.setAttemptId(offer.getId());
+    }
+    return refusal.build();
   }
 
   /** Enters a record of any origin, which this site has logged at {@code position}. */
@@ -138,17 +162,19 @@ public final class RequestTable {
   private Optional<CommandResult> beginAttempt(Command command, Attempt attempt) {
     Optional<CommandResult> earlier = admitCommand(command);
     if (earlier.isEmpty()) {
-      if (view.findUnanswered(command).isPresent()) {
-        throw refuseUnanswered();
-      }
-      putRow(
-          RowKeys.ofUnanswered(command),
-          RequestRow.newBuilder()
-              .setUnanswered(
-                  attempt.toBuilder().setPushGeneration(command.getPushPart().getGeneration())),
-          command);
+      refuseIfPresent(view.findUnanswered(command));
+      putAttempt(command, attempt);
     }
     return earlier;
+  }
+
+  private void putAttempt(Command command, Attempt attempt) {
+    putRow(
+        RowKeys.ofUnanswered(command),
+        RequestRow.newBuilder()
+            .setUnanswered(
+                attempt.toBuilder().setPushGeneration(command.getPushPart().getGeneration())),
+        command);
   }
 
   private void endAttempt(String key, Predicate<Attempt> isAnswered) {
@@ -172,8 +198,9 @@ public final class RequestTable {
     rows.putRow(key, row, command.getTimeMillis() + RETENTION.toMillis());
   }
 
-  private static RefusedException refuseUnanswered() {
-    return new RefusedException(
-        Code.ATTEMPT_UNANSWERED, "an earlier attempt of this request may still take effect");
+  private static void refuseIfPresent(Optional<Attempt> unanswered) {
+    if (unanswered.isPresent()) {
+      throw new RefusedException(RequestView.toRefusal(unanswered.get()));
+    }
   }
 }

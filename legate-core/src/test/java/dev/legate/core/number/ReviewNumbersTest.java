@@ -30,8 +30,7 @@ class ReviewNumbersTest extends TwoSiteFixture {
     frankfurt.accept(buildReserve(30));
     bangalore.incarnation = 1;
     bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
-    assertThat(bangalore.expectRefusal(bangalore.buildUpload(), Code.UNAVAILABLE))
-        .matches(ReviewNumbers::isExhaustion);
+    bangalore.expectRefusal(bangalore.buildUpload(), Code.NUMBERS_EXHAUSTED);
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     frankfurt.accept(buildReserve(5));

@@ -2,18 +2,24 @@ package dev.legate.federation.write;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.routing.Routing;
+import dev.legate.core.routing.RoutingStep;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,19 +28,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 
-/**
- * Finds the site that can accept a command. The local state machine always decides first, so no
- * routing decision rests on a cached view of the leases.
- */
+/** Performs the actions of each request's {@link Routing} on this node. */
 public final class CommandRouter {
   /** Continues routing on a node of this site that holds the project. */
   private static final SiteMethod<Command, CommandResult> ROUTE =
       new SiteMethod<>("Route", Command.parser(), CommandResult.parser());
 
-  private static final int MAX_HOP_COUNT = 8;
+  private static final SiteMethod<StringValue, Empty> CANCEL =
+      new SiteMethod<>("CancelAttempt", StringValue.parser(), Empty.parser());
 
   private final LocalSite site;
   private final Links links;
@@ -42,7 +46,8 @@ public final class CommandRouter {
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
   private final ProjectInitializer initializer;
-  private final RemoteAttempts attempts;
+  private final SiteCalls calls;
+  private final NodeEnvironment environment;
   private final NumberRefills numbers;
   private final Timer forwardTimer;
 
@@ -53,19 +58,20 @@ public final class CommandRouter {
       SiteCalls calls,
       LeaseSteps leaseSteps,
       ProjectInitializer initializer,
-      RemoteAttempts attempts,
       MeterRegistry meters) {
     this.site = site;
     this.links = links;
     this.transport = transport;
-    this.forwarder = new Forwarder(site, calls, attempts);
+    this.forwarder = new Forwarder(site, calls);
     this.leaseSteps = leaseSteps;
     this.initializer = initializer;
-    this.attempts = attempts;
+    this.calls = calls;
+    this.environment = new NodeEnvironment(site, links);
     this.numbers = new NumberRefills(site, links, this::execute);
     this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
+    calls.register(CANCEL, (_, projectId, attemptId) -> serveCancellation(projectId, attemptId));
   }
 
   /** Runs a command that writes a record; see {@link dev.legate.federation.Federation#execute}. */
@@ -76,7 +82,7 @@ public final class CommandRouter {
       if (command.getRequestId().isEmpty()) {
         stamped.setRequestId(UUID.randomUUID().toString());
       }
-      RemoteAttempts.stampAttempt(stamped);
+      ServedAttempt.stampCommand(stamped);
       site.cluster().replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
@@ -98,19 +104,84 @@ public final class CommandRouter {
     Preparation.run(() -> requireAccepted(execute(command)));
   }
 
+  /**
+   * Runs {@code call}, which writes at {@code callee}, as the only outstanding attempt of its
+   * request.
+   */
+  public CommandResult callSite(
+      String callee, long projectId, String requestId, Function<Attempt, CommandResult> call) {
+    Routing routing =
+        createRouting(Command.newBuilder().setProjectId(projectId).setRequestId(requestId));
+    return runFrom(routing.callSite(callee), routing, send -> call.apply(send.attempt()));
+  }
+
+  /** See {@link dev.legate.federation.Federation#requireAnswered}. */
+  public void requireAnswered(long projectId, String requestId, Refusal refusal) {
+    Routing routing =
+        createRouting(Command.newBuilder().setProjectId(projectId).setRequestId(requestId));
+    if (!runFrom(routing.answer(toResult(new RefusedException(refusal))), routing).hasRefusal()) {
+      throw new OutcomeUnknownException(
+          "another attempt of this request has taken effect: " + refusal.getMessage());
+    }
+  }
+
+  /** See {@link Routing#closeRequest}. */
+  public void closeRequest(Command request, String reason) {
+    Routing routing = createRouting(request.toBuilder());
+    requireAccepted(runFrom(routing.closeRequest(reason), routing));
+  }
+
   private CommandResult route(Command command) {
     long projectId = command.getProjectId();
     if (!site.cluster().isLocal(projectId)) {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
     }
-    CommandResult result;
-    try {
-      result = submitToOwner(command);
-    } catch (RefusedException e) {
-      result = toResult(e);
+    numbers.refillIfShort(command);
+    Routing routing = new Routing(environment, command);
+    return runFrom(routing.executeCommand(), routing);
+  }
+
+  private Routing createRouting(Command.Builder request) {
+    return new Routing(environment, request.setTimeMillis(site.clock().millis()).build());
+  }
+
+  private CommandResult runFrom(RoutingStep first, Routing routing) {
+    return runFrom(first, routing, send -> forwardCommand(routing.getCommand(), send));
+  }
+
+  private CommandResult runFrom(
+      RoutingStep first, Routing routing, Function<RoutingStep.Send, CommandResult> sender) {
+    RoutingStep step = first;
+    while (true) {
+      switch (step) {
+        case RoutingStep.Answer answer -> {
+          return answer.result();
+        }
+        case RoutingStep.Unknown unknown -> throw new OutcomeUnknownException(unknown.reason());
+        case RoutingStep.Perform perform ->
+            step = perform.next().apply(performAction(perform.action(), routing, sender));
+      }
     }
-    if (result.hasRefusal()) {
-      attempts.requireAnswered(command, result.getRefusal());
+  }
+
+  private CommandResult performAction(
+      RoutingStep.Action action,
+      Routing routing,
+      Function<RoutingStep.Send, CommandResult> sender) {
+    CommandResult result = CommandResult.getDefaultInstance();
+    try {
+      switch (action) {
+        case RoutingStep.Submit submit -> result = leaseSteps.submit(submit.command());
+        case RoutingStep.Send send -> result = sender.apply(send);
+        case RoutingStep.ReadProgress read ->
+            result = readProgress(routing.getCommand(), read.linearizable());
+        case RoutingStep.Prepare prepare -> prepareCommand(routing, prepare.refusal());
+        case RoutingStep.RequireLink link -> requireLink(link.notOwner());
+        case RoutingStep.Cancel cancel ->
+            cancelAttempt(routing.getCommand().getProjectId(), cancel);
+      }
+    } catch (RefusedException e) {
+      return toResult(e);
     }
     return result;
   }
@@ -119,71 +190,68 @@ public final class CommandRouter {
     return CommandResult.newBuilder().setSite(site.name()).setRefusal(refused.getRefusal()).build();
   }
 
-  private CommandResult submitToOwner(Command initialCommand) {
-    Command command = initialCommand;
-    long projectId = command.getProjectId();
-    numbers.refillIfShort(command);
-    for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
-      CommandResult result = leaseSteps.submit(command);
-      if (!result.hasRefusal()) {
-        return result;
-      }
-      Refusal refusal = result.getRefusal();
-      switch (refusal.getCode()) {
-        case NOT_OWNER -> {
-          if (!canForward(command, refusal.getOwner())) {
-            return result;
-          }
-          Optional<CommandResult> accepted = tryForward(command, refusal);
-          if (accepted.isPresent()) {
-            return accepted.get();
-          }
-        }
-        case LEASE_REQUIRED -> acquireScopes(command, refusal.getRequiredScopesList());
-        case ATTEMPT_UNANSWERED -> attempts.settleAttempt(command);
-        case PROJECT_UNKNOWN -> Preparation.run(() -> initializer.initializeProject(projectId));
-        case UNAVAILABLE -> {
-          if (!ReviewNumbers.isExhaustion(refusal) || !numbers.tryRefill(projectId)) {
-            return result;
-          }
-        }
-        case PRUNE_EPOCH_CHANGED -> command = revalidateObjects(command, refusal);
-        default -> {
-          return result;
-        }
-      }
+  private CommandResult readProgress(Command command, boolean linearizable) {
+    Function<ProjectView, CommandResult> query = view -> view.requests().getProgress(command);
+    try {
+      return linearizable
+          ? site.read(command.getProjectId(), query)
+          : site.readStale(command.getProjectId(), query);
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException(
+          "the state of earlier attempts is unavailable: " + e.getMessage(), e);
     }
-    throw new RefusedException(
-        Code.OVERLOADED,
-        "ownership changed %d times during the request; try again".formatted(MAX_HOP_COUNT));
   }
 
-  /** A forwarded command never goes back towards its sender, which follows the handoff itself. */
-  private boolean canForward(Command command, String owner) {
-    return !command.hasForwarding()
-        || (site.topology().isPrimary() && !owner.equals(command.getForwarding().getSite()));
+  private void prepareCommand(Routing routing, Refusal refusal) {
+    Command command = routing.getCommand();
+    switch (refusal.getCode()) {
+      case LEASE_REQUIRED -> acquireScopes(command, refusal.getRequiredScopesList());
+      case PROJECT_UNKNOWN ->
+          Preparation.run(() -> initializer.initializeProject(command.getProjectId()));
+      case PRUNE_EPOCH_CHANGED -> routing.replaceObjects(revalidateObjects(command, refusal));
+      case NUMBERS_EXHAUSTED -> {
+        if (!numbers.tryRefill(command.getProjectId())) {
+          throw new RefusedException(refusal.toBuilder().setCode(Code.UNAVAILABLE).build());
+        }
+      }
+      default -> throw new IllegalArgumentException("No preparation: code=" + refusal.getCode());
+    }
   }
 
-  /** Returns empty if the command must be evaluated at this site again. */
-  private Optional<CommandResult> tryForward(Command command, Refusal notOwner) {
+  private void requireLink(Refusal notOwner) {
+    if (links.findTo(notOwner.getOwner()).filter(PeerLink::awaitConnected).isEmpty()) {
+      throw new RefusedException(toDisconnected(notOwner));
+    }
+  }
+
+  private CommandResult forwardCommand(Command command, RoutingStep.Send send) {
     Timer.Sample sample = Timer.start();
     try {
-      CommandResult result = forwarder.forward(command, notOwner.getOwner());
+      CommandResult result =
+          forwarder.forward(command, send.attempt(), send.notOwner().getLogPosition());
       sample.stop(forwardTimer);
-      return Optional.of(result);
+      return result;
     } catch (RefusedException e) {
-      if (e.getCode() == Code.ATTEMPT_UNANSWERED) {
-        attempts.settleAttempt(command);
-        return Optional.empty();
-      }
-      if (e.getCode() == Code.NOT_OWNER || e.getCode() == Code.PRUNE_EPOCH_CHANGED) {
-        return Optional.empty();
-      }
-      if (e.getCode() == Code.SITE_DISCONNECTED && e.getRefusal().getSubject().isEmpty()) {
-        throw new RefusedException(toDisconnected(notOwner));
-      }
-      throw e;
+      throw e.getCode() == Code.SITE_DISCONNECTED && e.getRefusal().getSubject().isEmpty()
+          ? new RefusedException(toDisconnected(send.notOwner()))
+          : e;
     }
+  }
+
+  private void cancelAttempt(long projectId, RoutingStep.Cancel cancel) {
+    // A retired site cannot answer, and its late records are only rescued.
+    if (!site.topology().listRetiredSites().contains(cancel.callee())) {
+      calls.call(cancel.callee(), projectId, CANCEL, StringValue.of(cancel.attemptId()));
+    }
+  }
+
+  private Empty serveCancellation(long projectId, StringValue attemptId) {
+    // A restored site may have yet to receive back the record that it wrote for the attempt.
+    site.requireReadable();
+    closeRequest(
+        Command.newBuilder().setProjectId(projectId).setAttemptId(attemptId.getValue()).build(),
+        "a repeat of this request has canceled this attempt");
+    return Empty.getDefaultInstance();
   }
 
   private Refusal toDisconnected(Refusal notOwner) {
@@ -217,14 +285,12 @@ public final class CommandRouter {
     }
   }
 
-  private Command revalidateObjects(Command command, Refusal refusal) {
+  private ObjectPayload revalidateObjects(Command command, Refusal refusal) {
     try (ProjectHandle project = site.cluster().read(command.getProjectId())) {
-      ObjectPayload payload =
-          project
-              .objects()
-              .revalidate(command.getObjects())
-              .orElseThrow(() -> new RefusedException(refusal));
-      return command.toBuilder().setObjects(payload).build();
+      return project
+          .objects()
+          .revalidate(command.getObjects())
+          .orElseThrow(() -> new RefusedException(refusal));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

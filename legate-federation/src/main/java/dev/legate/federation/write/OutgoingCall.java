@@ -1,5 +1,6 @@
 package dev.legate.federation.write;
 
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
@@ -30,6 +31,20 @@ import java.util.function.BooleanSupplier;
  */
 final class OutgoingCall {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** What a request needs besides its body. */
+  interface Content {
+    Content NONE = new Content() {};
+
+    default List<StoredFile> listFiles() {
+      return List.of();
+    }
+
+    /** Returns the request to send instead, if {@code responseBody} asks for more content. */
+    default Optional<CallRequest> amendRequest(ByteString responseBody) {
+      return Optional.empty();
+    }
+  }
 
   private final LocalSite site;
   private final SiteTransport transport;
@@ -62,10 +77,13 @@ final class OutgoingCall {
     this.progressDeadline = Deadline.after(site.config().progressTimeout());
   }
 
-  /** Sends {@code files} and then {@code request}, and returns a response that has a body. */
-  CallResponse send(CallRequest request, List<StoredFile> files) {
+  /**
+   * Sends {@code request} behind the records of {@code log}, and returns a response that has a
+   * body.
+   */
+  CallResponse send(CallRequest request, LogState log, Content content) {
     try {
-      CallResponse response = sendUntilAnswered(request, files);
+      CallResponse response = sendUntilAnswered(request, log, content);
       if (response.hasRefusal()) {
         // The state that caused the refusal, such as a handoff, decides what the caller does next.
         watcher.awaitRecords(projectId, response.getApplied(), connected);
@@ -99,8 +117,7 @@ final class OutgoingCall {
         : refused;
   }
 
-  private CallResponse sendUntilAnswered(CallRequest request, List<StoredFile> files) {
-    LogState log = site.read(projectId, view -> view.log().state());
+  private CallResponse sendUntilAnswered(CallRequest request, LogState log, Content content) {
     if (!log.getStreamFault().isEmpty()) {
       throw new RefusedException(
           Code.STREAM_FAULT, "the project's replication is stopped: " + log.getStreamFault());
@@ -112,7 +129,7 @@ final class OutgoingCall {
       if (orderedRequest.getAfter().equals(log.getApplied())) {
         ordering.expedite(projectId, route.link().peer(), log, this::observeStreamProgress);
       }
-      if (trySendFiles(route, files)) {
+      if (trySendFiles(route, content.listFiles())) {
         Optional<CallResponse> response = trySendRequest(route, orderedRequest);
         if (response.filter(CallResponse::hasUncoveredReads).isPresent()) {
           orderedRequest =
@@ -120,6 +137,15 @@ final class OutgoingCall {
                   orderedRequest.toBuilder()
                       .mergeCoveredReads(response.orElseThrow().getUncoveredReads()),
                   log);
+          continue;
+        }
+        Optional<CallRequest> amended =
+            response
+                .filter(CallResponse::hasBody)
+                .flatMap(answered -> content.amendRequest(answered.getBody()));
+        if (amended.isPresent()) {
+          mostSentFileBytes = 0;
+          orderedRequest = orderRequest(amended.get().toBuilder(), log);
           continue;
         }
         if (response.isPresent()) {

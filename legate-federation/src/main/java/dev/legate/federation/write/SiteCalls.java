@@ -120,7 +120,7 @@ public final class SiteCalls {
           request.getMethod(), request.getCaller(), projectId, request.getBody());
     }
     OutgoingCall call = openCall(request.getCallee(), projectId);
-    CallResponse response = call.send(request, List.of());
+    CallResponse response = call.send(request, readLog(projectId), OutgoingCall.Content.NONE);
     call.awaitRecords(response.getApplied());
     return response.getBody();
   }
@@ -145,12 +145,12 @@ public final class SiteCalls {
     CallResponse.Builder response = CallResponse.newBuilder();
     try {
       response.setBody(
-          RemoteAttempts.serveAttempt(request.getAttempt(), () -> runOrRelay(projectId, request)));
+          ServedAttempt.runHandler(request.getAttempt(), () -> runOrRelay(projectId, request)));
     } catch (RefusedException e) {
       response.setRefusal(e.getRefusal());
     }
     try {
-      LogState log = site.read(projectId, view -> view.log().state());
+      LogState log = findLogWithRecord(projectId, request).orElseGet(() -> readLog(projectId));
       Optional<EarlyDelivery.Result> early = ordering.tryOvertake(projectId, sender, log, request);
       if (early.isEmpty()) {
         ordering.expedite(projectId, sender, log, _ -> {});
@@ -161,5 +161,23 @@ public final class SiteCalls {
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }
+  }
+
+  /**
+   * A forwarded command's record is its last effect, so a node that has it needs no read barrier.
+   */
+  private Optional<LogState> findLogWithRecord(long projectId, CallRequest request) {
+    return request.getOrderedByCommand()
+        ? site.readStale(
+            projectId,
+            view ->
+                view.requests()
+                    .findPosition(request.getAttempt().getRequestId())
+                    .map(_ -> view.log().state()))
+        : Optional.empty();
+  }
+
+  private LogState readLog(long projectId) {
+    return site.read(projectId, view -> view.log().state());
   }
 }

@@ -78,6 +78,7 @@ public final class HttpError extends RuntimeException {
               PROJECT_MOVED,
               PRUNE_EPOCH_CHANGED,
               STREAM_GAP,
+              NUMBERS_EXHAUSTED,
               ATTEMPT_UNANSWERED,
               ATTEMPT_CANCELED,
               STREAM_FAULT ->

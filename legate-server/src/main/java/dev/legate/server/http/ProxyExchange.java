@@ -64,7 +64,7 @@ final class ProxyExchange {
       sent = true;
       reply = stream.receive(idleTimeout);
     } catch (RpcException e) {
-      if (sent && !firstPart.getHead().getMethod().equals("GET")) {
+      if (sent && !isDownload) {
         throw e;
       }
       return false;

@@ -1,0 +1,245 @@
+package dev.legate.core.routing;
+
+import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.AttemptOffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RequestStep;
+import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.request.RequestView;
+import dev.legate.core.routing.RoutingStep.Answer;
+import dev.legate.core.routing.RoutingStep.Cancel;
+import dev.legate.core.routing.RoutingStep.Perform;
+import dev.legate.core.routing.RoutingStep.Prepare;
+import dev.legate.core.routing.RoutingStep.ReadProgress;
+import dev.legate.core.routing.RoutingStep.RequireLink;
+import dev.legate.core.routing.RoutingStep.Send;
+import dev.legate.core.routing.RoutingStep.Submit;
+import dev.legate.core.routing.RoutingStep.Unknown;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Takes one request to the site that can accept it, without I/O, so that nodes and the simulator
+ * run the same decisions. The local state machine always decides first, so none of them rests on a
+ * cached view of the leases.
+ */
+public final class Routing {
+  private static final int MAX_ROUND_COUNT = 8;
+
+  /** What a routing needs to know about its site. */
+  public interface Environment {
+    String getSite();
+
+    String getPrimary();
+
+    /** Returns an ID that no node has returned before. */
+    String createAttemptId();
+
+    /** Returns a hint: a wrong answer costs one commit. */
+    List<String> listUnreachablePeers();
+  }
+
+  private final Environment environment;
+  private Command command;
+  private int roundCount;
+
+  public Routing(Environment environment, Command command) {
+    this.environment = environment;
+    this.command = command;
+  }
+
+  public Command getCommand() {
+    return command;
+  }
+
+  /** Lets a {@link Prepare} action replace a payload that it has checked again. */
+  public void replaceObjects(ObjectPayload objects) {
+    command = command.toBuilder().setObjects(objects).build();
+  }
+
+  /** Runs the command at its owner. */
+  public RoutingStep executeCommand() {
+    return startRound(new Perform(new Submit(offerAttempt()), this::handleEvaluation));
+  }
+
+  /** Sends the request to {@code callee}, which creates the command itself. */
+  public RoutingStep callSite(String callee) {
+    Refusal notOwner = Refusal.newBuilder().setOwner(callee).build();
+    return startRound(beginAttempt(callee, notOwner, () -> callSite(callee), this::answer));
+  }
+
+  /** Refuses all further commands of a push or of another site's attempt, here and elsewhere. */
+  public RoutingStep closeRequest(String reason) {
+    return submitStep(
+        RequestStep.newBuilder().setCloseWithReason(reason),
+        closed -> closed.hasRefusal() ? new Answer(closed) : settleAttempt(closed));
+  }
+
+  /** Answers with {@code result}, unless it is a refusal that another attempt contradicts. */
+  public RoutingStep answer(CommandResult result) {
+    // A push is closed as a whole, and the calling site speaks for its own attempts.
+    return result.hasRefusal()
+            && RepeatableIds.isRepeatable(command.getRequestId())
+            && command.getAttemptId().isEmpty()
+        ? settleAttempt(result)
+        : new Answer(result);
+  }
+
+  private RoutingStep startRound(RoutingStep first) {
+    if (++roundCount <= MAX_ROUND_COUNT) {
+      return first;
+    }
+    CommandResult.Builder result = CommandResult.newBuilder().setSite(environment.getSite());
+    result
+        .getRefusalBuilder()
+        .setCode(Code.OVERLOADED)
+        .setMessage(
+            "ownership changed %d times during the request; try again".formatted(MAX_ROUND_COUNT));
+    return answer(result.build());
+  }
+
+  /** Lets the commit that finds another owner also store the attempt that goes there. */
+  private Command offerAttempt() {
+    Command.Builder offering = command.toBuilder();
+    if (!command.hasForwarding() || isPrimary()) {
+      AttemptOffer.Builder offer = offering.getAttemptOfferBuilder();
+      if (RequestView.isRepeatable(command)) {
+        offer
+            .setId(environment.createAttemptId())
+            .addAllExcludedPeers(environment.listUnreachablePeers());
+      }
+      if (command.hasForwarding()) {
+        offer.addExcludedPeers(command.getForwarding().getSite());
+      }
+    }
+    return offering.build();
+  }
+
+  private RoutingStep handleEvaluation(CommandResult result) {
+    if (!result.hasRefusal()) {
+      return answer(result);
+    }
+    Refusal refusal = result.getRefusal();
+    return switch (refusal.getCode()) {
+      case NOT_OWNER -> canForward(refusal.getOwner()) ? forward(refusal) : answer(result);
+      case ATTEMPT_UNANSWERED -> cancelAttempt(refusal, this::executeCommand);
+      case LEASE_REQUIRED, PROJECT_UNKNOWN, NUMBERS_EXHAUSTED, PRUNE_EPOCH_CHANGED ->
+          new Perform(
+              new Prepare(refusal),
+              prepared -> prepared.hasRefusal() ? answer(prepared) : executeCommand());
+      default -> answer(result);
+    };
+  }
+
+  /** A forwarded command never goes back towards its sender, which follows the handoff itself. */
+  private boolean canForward(String owner) {
+    return !command.hasForwarding()
+        || (isPrimary() && !owner.equals(command.getForwarding().getSite()));
+  }
+
+  private RoutingStep forward(Refusal notOwner) {
+    String peer = isPrimary() ? notOwner.getOwner() : environment.getPrimary();
+    return beginAttempt(peer, notOwner, this::executeCommand, this::handleForwardReply);
+  }
+
+  private RoutingStep handleForwardReply(CommandResult result) {
+    // The lease has moved on, or the owner has pruned objects that the next round will send.
+    Code code = result.getRefusal().getCode();
+    return code == Code.NOT_OWNER || code == Code.PRUNE_EPOCH_CHANGED
+        ? executeCommand()
+        : answer(result);
+  }
+
+  private RoutingStep beginAttempt(
+      String callee,
+      Refusal notOwner,
+      Supplier<RoutingStep> nextRound,
+      Function<CommandResult, RoutingStep> onReply) {
+    Attempt.Builder attempt =
+        Attempt.newBuilder().setRequestId(command.getRequestId()).setCallee(callee);
+    if (!RequestView.isRepeatable(command) || !notOwner.getAttemptId().isEmpty()) {
+      return sendAttempt(attempt.setId(notOwner.getAttemptId()).build(), notOwner, onReply);
+    }
+    attempt.setId(environment.createAttemptId());
+    RoutingStep begin =
+        submitStep(
+            RequestStep.newBuilder().setBeginAttempt(attempt),
+            begun -> {
+              if (begun.getRefusal().getCode() == Code.ATTEMPT_UNANSWERED) {
+                return cancelAttempt(begun.getRefusal(), nextRound);
+              }
+              return begun.hasRefusal() || begun.getSequence() > 0
+                  ? answer(begun)
+                  : sendAttempt(attempt.build(), notOwner, onReply);
+            });
+    return new Perform(new RequireLink(notOwner), link -> link.hasRefusal() ? answer(link) : begin);
+  }
+
+  private RoutingStep sendAttempt(
+      Attempt attempt, Refusal notOwner, Function<CommandResult, RoutingStep> onReply) {
+    return new Perform(
+        new Send(attempt, notOwner),
+        reply -> {
+          if (reply.getRefusal().getCode() == Code.ATTEMPT_CANCELED) {
+            return new Unknown(reply.getRefusal().getMessage());
+          }
+          // At the user's site, the commit that applies the record also ends the attempt.
+          boolean isEnded = reply.getSequence() > 0 && command.getAttemptId().isEmpty();
+          return attempt.getId().isEmpty() || isEnded
+              ? onReply.apply(reply)
+              : endAttempt(attempt.getId(), _ -> onReply.apply(reply));
+        });
+  }
+
+  /**
+   * Answers once no attempt is outstanding: with the request's record, or else {@code fallback}.
+   */
+  private RoutingStep settleAttempt(CommandResult fallback) {
+    // A linearizable read would wait for an unavailable shard a second time.
+    boolean isAvailable = fallback.getRefusal().getCode() != Code.UNAVAILABLE;
+    return new Perform(
+        new ReadProgress(isAvailable),
+        progress -> {
+          if (!progress.hasRefusal()) {
+            return new Answer(progress.getSequence() > 0 ? progress : fallback);
+          }
+          return isAvailable && ++roundCount <= MAX_ROUND_COUNT
+              ? cancelAttempt(progress.getRefusal(), () -> settleAttempt(fallback))
+              : reportUnanswered(fallback);
+        });
+  }
+
+  private RoutingStep cancelAttempt(Refusal unanswered, Supplier<RoutingStep> next) {
+    String attemptId = unanswered.getAttemptId();
+    RoutingStep end =
+        endAttempt(attemptId, ended -> ended.hasRefusal() ? reportUnanswered(ended) : next.get());
+    return new Perform(
+        new Cancel(unanswered.getOwner(), attemptId),
+        canceled -> canceled.hasRefusal() ? reportUnanswered(canceled) : end);
+  }
+
+  private RoutingStep endAttempt(String attemptId, Function<CommandResult, RoutingStep> next) {
+    return submitStep(RequestStep.newBuilder().setEndAttemptId(attemptId), next);
+  }
+
+  private RoutingStep submitStep(
+      RequestStep.Builder step, Function<CommandResult, RoutingStep> next) {
+    return new Perform(
+        new Submit(command.toBuilder().clearObjects().setRequestStep(step).build()), next);
+  }
+
+  private boolean isPrimary() {
+    return environment.getSite().equals(environment.getPrimary());
+  }
+
+  private static RoutingStep reportUnanswered(CommandResult cause) {
+    return new Unknown(
+        "an earlier attempt of this request may still take effect: "
+            + cause.getRefusal().getMessage());
+  }
+}
