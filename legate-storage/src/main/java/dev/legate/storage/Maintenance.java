@@ -157,7 +157,8 @@ final class Maintenance implements AutoCloseable {
 
   private boolean hasOutdatedBitmaps(ProjectObjects project) {
     ObjectManifest manifest = project.getSource().tables().getManifest();
-    return choosePlan(manifest, /* needsBitmaps= */ true) instanceof RepackPlan.Full;
+    RepackPlan plan = choosePlan(manifest, /* needsBitmaps= */ true);
+    return plan instanceof RepackPlan.Full || plan instanceof RepackPlan.Bitmaps;
   }
 
   private RepackPlan choosePlan(ObjectManifest manifest, boolean needsBitmaps) {

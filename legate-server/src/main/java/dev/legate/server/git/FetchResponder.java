@@ -11,9 +11,11 @@ import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -94,9 +96,17 @@ record FetchResponder(
     boolean isThin = request.hasArgument("thin-pack") && filter.allowsEverything();
     OutgoingPack pack = planner.planSmallPack(filter, isThin).orElse(null);
     int packetBytes = pack == null ? maxPacketBytes : Math.min(maxPacketBytes, SMALL_PACKET_BYTES);
+    PacketLineOut packets = PacketLines.newWriter(output);
+    Queue<String> unsentLines = new ArrayDeque<>(announcement);
     if (pack == null) {
-
+      if (maxPacketBytes > 0) {
+        task.setKeepalive(() -> {
+          drainLines(unsentLines, packets);
+          PacketLines.sendKeepalive(output);
+        });
+      }
       pack = planner.planPack(filter, isThin);
+      task.setKeepalive(null);
     }
     if (request.hasArgument("include-tag")) {
       addTags(planner, pack);
@@ -104,10 +114,7 @@ record FetchResponder(
     // Sending takes as long as the client likes.
     planner.discardCommitGraph();
     task.getWorkingSet().clear();
-    PacketLineOut packets = PacketLines.newWriter(output);
-    for (String line : announcement) {
-      packets.writeString(line);
-    }
+    drainLines(unsentLines, packets);
     if (packetBytes == 0) {
       pack.writeTo(output, request.hasArgument("ofs-delta"));
       return;
@@ -124,6 +131,12 @@ record FetchResponder(
             SideBandOutputStream.CH_DATA, packetBytes, new NonFlushingOutputStream(output));
     pack.writeTo(data, request.hasArgument("ofs-delta"));
     data.flush();
+  }
+
+  private static void drainLines(Queue<String> lines, PacketLineOut packets) throws IOException {
+    while (!lines.isEmpty()) {
+      packets.writeString(lines.remove());
+    }
   }
 
   private void addTags(FetchPlanner planner, OutgoingPack pack) throws IOException {

@@ -4,8 +4,10 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import java.io.IOException;
 import java.io.OutputStream;
 import org.eclipse.jgit.transport.PacketLineOut;
+import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** Conventions of Git's packet lines that pushes and fetches share. */
 final class PacketLines {
@@ -22,6 +24,12 @@ final class PacketLines {
     PacketLineOut writer = new PacketLineOut(output, /* enableLogging= */ false);
     writer.setFlushOnEnd(false);
     return writer;
+  }
+
+  /** Sends empty side-band data, as Git does while it computes for longer than proxies wait. */
+  static void sendKeepalive(OutputStream output) throws IOException {
+    newWriter(output).writePacket(new byte[] {SideBandOutputStream.CH_DATA});
+    output.flush();
   }
 
   /** Makes {@code text} one line that cannot control the user's terminal. */

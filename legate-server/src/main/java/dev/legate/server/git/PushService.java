@@ -1,7 +1,5 @@
 package dev.legate.server.git;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -42,9 +40,6 @@ public final class PushService {
 
   /** A ref update is held as a line, a command, a result and a line of the report. */
   private static final int COMMAND_HEAP_BYTES_PER_BYTE = 10;
-
-  /** Empty data, as Git sends it. Checking a large pack takes longer than proxies wait. */
-  private static final byte[] KEEPALIVE_PACKET = "0005\1".getBytes(UTF_8);
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -117,7 +112,7 @@ public final class PushService {
       return;
     }
     if (request.capabilities().contains("side-band-64k")) {
-      admission.getCurrentTask().enableKeepalive(output, KEEPALIVE_PACKET);
+      admission.getCurrentTask().setKeepalive(() -> PacketLines.sendKeepalive(output));
     }
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);

@@ -134,11 +134,12 @@ final class ResponseCache {
       }
     }
 
+    /** Ends the sharing, because the client must see what has been written. */
     @Override
     public void flush() throws IOException {
-      if (!buffering) {
-        client.flush();
-      }
+      future.complete(Optional.empty());
+      stopBuffering();
+      client.flush();
     }
 
     void publish() {

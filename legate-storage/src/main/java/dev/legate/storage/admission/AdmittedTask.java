@@ -1,7 +1,9 @@
 package dev.legate.storage.admission;
 
+import dev.legate.storage.admission.Task.Write;
 import java.io.InputStream;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Task} that {@link Admission} limits. */
 record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose)
@@ -13,8 +15,8 @@ record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, R
   }
 
   @Override
-  public void enableKeepalive(OutputStream client, byte[] packet) {
-    memory.client.enableKeepalive(client, packet);
+  public void setKeepalive(@Nullable Write keepalive) {
+    memory.client.setKeepalive(keepalive);
   }
 
   @Override

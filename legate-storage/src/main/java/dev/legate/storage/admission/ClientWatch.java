@@ -1,6 +1,7 @@
 package dev.legate.storage.admission;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.storage.admission.Task.Write;
 import dev.legate.storage.io.BlockInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,12 +77,8 @@ final class ClientWatch {
     };
   }
 
-  void enableKeepalive(OutputStream client, byte[] packet) {
-    keepalive =
-        () -> {
-          client.write(packet);
-          client.flush();
-        };
+  void setKeepalive(@Nullable Write keepalive) {
+    this.keepalive = keepalive;
   }
 
   void sendKeepaliveIfDue() {
@@ -155,9 +152,5 @@ final class ClientWatch {
   private interface Transfer {
     /** Returns the number of bytes transferred. */
     int run() throws IOException;
-  }
-
-  private interface Write {
-    void run() throws IOException;
   }
 }

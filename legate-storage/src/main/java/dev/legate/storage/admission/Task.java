@@ -1,7 +1,9 @@
 package dev.legate.storage.admission;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request or background job, confined to the thread that started it.
@@ -12,6 +14,11 @@ import java.io.OutputStream;
 public interface Task extends AutoCloseable {
   /** The task of a thread that {@link Admission} does not limit, such as Raft's. */
   Task UNLIMITED = new Task() {};
+
+  /** Sends something to the client. */
+  interface Write {
+    void run() throws IOException;
+  }
 
   /**
    * Accounts for the processor time since the last checkpoint, and may sleep. A computation should
@@ -39,8 +46,8 @@ public interface Task extends AutoCloseable {
     return client;
   }
 
-  /** Writes {@code packet} whenever a computation leaves the client without traffic for long. */
-  default void enableKeepalive(OutputStream client, byte[] packet) {}
+  /** Runs {@code keepalive} whenever a computation leaves the client without traffic for long. */
+  default void setKeepalive(@Nullable Write keepalive) {}
 
   /**
    * Makes a later lack of memory an {@code OutcomeUnknownException}, because a refusal promises

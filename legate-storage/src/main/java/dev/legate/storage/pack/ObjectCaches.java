@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentMap;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectCaches {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
+  private static final int SEGMENT_COUNT = 8;
 
   private final Cache<Path, IndexedPack> packs;
-  private final Cache<Object, ObjectLoader.SmallObject> contents;
+
+  /**
+   * Evicts by recency. Caffeine would keep old, often used bases instead of the one needed next.
+   */
+  private final ConcurrentMap<Object, ObjectLoader.SmallObject> contents;
 
   public ObjectCaches(long capacityBytes) {
     packs =
@@ -26,12 +33,13 @@ public final class ObjectCaches {
             .weigher((Path _, IndexedPack pack) -> pack.estimateHeapBytes())
             .build();
     contents =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(SEGMENT_COUNT)
             .maximumWeight(capacityBytes)
             .weigher((Object _, ObjectLoader.SmallObject object) ->
                 (int) object.getSize() + ENTRY_OVERHEAD_BYTES)
-            .build();
+            .build()
+            .asMap();
   }
 
   /** Releases the indexes of a deleted pack. */
@@ -56,7 +64,7 @@ public final class ObjectCaches {
   }
 
   ObjectLoader.@Nullable SmallObject findContent(StoredEntry entry) {
-    return contents.getIfPresent(entry.cacheKey());
+    return contents.get(entry.cacheKey());
   }
 
   void putContent(StoredEntry entry, ObjectLoader.SmallObject object) {
@@ -66,6 +74,6 @@ public final class ObjectCaches {
   }
 
   void invalidateContents() {
-    contents.invalidateAll();
+    contents.clear();
   }
 }

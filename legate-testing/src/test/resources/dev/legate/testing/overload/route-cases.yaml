@@ -8,7 +8,7 @@
 #   mayFail     no request needs to succeed; say why
 
 # Writes that would remove what the test uses. Each changes one row of a fixed size.
-- routes: ^DELETE .*\{repo}$|/transfer$|settings/(delete|archive)$
+- routes: ^DELETE .*\{repo}$|/transfer$|/rename$|settings/(delete|archive)$
   parameters: {repo: [absent]}
   mayFail: true
 - routes: ^(?!GET).*(/(admin|orgs|users|user|authorizations|local-suspensions|deleted-repos|nodes|sites|recovery|lease-defaults|collaborators|organizations|project-moves)\b| /(login|logout|new|settings)|v1/repos$)
@@ -42,6 +42,14 @@
 - routes: /contents
   query: ref={ref}
   accept: [json, raw]
+- routes: /readme/
+  query: ref={ref}
+  mayFail: true # The large directories are searched, and have no README.
+- routes: /graphql$
+  body:
+    query: >-
+      { repository(owner: "large", name: "project") { pullRequests(first: 100) { nodes {
+      body comments(first: 100) { nodes { body } } reviews(first: 100) { nodes { body } } } } } }
 - routes: /git/blobs/
   parameters: {sha: [$content]}
 - routes: /git/trees/
