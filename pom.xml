@@ -37,6 +37,7 @@
     <!-- RatisPatches sets private fields of this version. -->
     <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <lucene.version>10.6.0</lucene.version>
   </properties>
 
   <dependencyManagement>
@@ -171,7 +172,17 @@
       <dependency>
         <groupId>org.apache.lucene</groupId>
         <artifactId>lucene-core</artifactId>
-        <version>10.6.0</version>
+        <version>${lucene.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.lucene</groupId>
+        <artifactId>lucene-analysis-common</artifactId>
+        <version>${lucene.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-compress</artifactId>
+        <version>1.28.0</version>
       </dependency>
       <dependency>
         <groupId>org.apache.ratis</groupId>

@@ -166,6 +166,40 @@ test("writes refs and files under the rules of a push", async () => {
   await assert.rejects(git.deleteRef({ ...project, ref: "heads/main" }), { status: 403 });
 });
 
+test("reports check runs", async () => {
+  const { checks } = client.rest;
+  const { sha } = await readData(repos.getCommit({ ...project, ref: "main" }));
+  const { id } = await readData(checks.create({ ...project, name: "lint", head_sha: sha }));
+  const run = { ...project, check_run_id: id };
+  await assert.rejects(checks.update({ ...run, status: "completed" }), { status: 422 });
+  await assert.rejects(writer.rest.checks.update({ ...run, name: "other" }), { status: 403 });
+  await checks.update({ ...run, conclusion: "failure", output: { title: "T", summary: "S" } });
+
+  const stored = await readData(checks.get(run));
+  assert.equal(stored.output.summary, "S");
+  const commit = { ...project, ref: sha };
+  assert.deepEqual((await readData(checks.listForRef(commit))).check_runs, [stored]);
+  assert.equal((await readData(repos.getCombinedStatusForRef(commit))).state, "failure");
+});
+
+test("manages releases and revalidates their list", async () => {
+  const input = { ...project, tag_name: "v2.0", body: "Notes", draft: true };
+  const { id } = await readData(repos.createRelease(input));
+  await assert.rejects(repos.createRelease(input), { status: 422 });
+  await assert.rejects(repos.getLatestRelease(project), { status: 404 });
+  const headers = { "if-none-match": (await repos.listReleases(project)).headers.etag };
+  await assert.rejects(repos.listReleases({ ...project, headers }), { status: 304 });
+
+  await repos.updateRelease({ ...project, release_id: id, draft: false });
+  await assertColumn(repos.listReleases({ ...project, headers }), "draft", [false]);
+  assert.equal((await readData(repos.getLatestRelease(project))).body, "Notes");
+  assert.equal((await readData(repos.getReleaseByTag({ ...project, tag: "v2.0" }))).id, id);
+
+  await repos.deleteRelease({ ...project, release_id: id });
+  await assertColumn(repos.listReleases(project), "id", []);
+  await git.deleteRef({ ...project, ref: "tags/v2.0" });
+});
+
 test("refuses protection options that would not be enforced", async () => {
   await assert.rejects(
     repos.updateBranchProtection({

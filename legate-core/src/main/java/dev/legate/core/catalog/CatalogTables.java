@@ -52,6 +52,11 @@ final class CatalogTables {
   /** Keyed by (user or team ID, catalog version, resource ID). */
   static final Table<Revocation> REVOCATIONS = Table.ofMessages(0x53, Revocation.parser());
 
+  /**
+   * The names that projects had before a rename or a transfer, until another project takes them.
+   */
+  static final Table<Long> PROJECT_IDS_BY_FORMER_NAME = Table.ofLongs(0x57);
+
   static final Table<Project> DELETED_PROJECTS = Table.ofMessages(0x54, Project.parser());
 
   /** Keyed by (grantee ID, owner, name), so that a page of a user's projects needs no sort. */

@@ -195,6 +195,13 @@ public final class CatalogView {
     return tables.find(CatalogTables.PROJECTS_BY_NAME, createProjectKey(ownerLogin, name));
   }
 
+  public Optional<Project> findProjectByFormerName(String ownerLogin, String name) {
+    return tables
+        .find(CatalogTables.PROJECT_IDS_BY_FORMER_NAME, createProjectKey(ownerLogin, name))
+        .flatMap(this::findProject)
+        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED);
+  }
+
   public Project requireProject(long id) {
     return requireFound(findProject(id), "project", id);
   }

@@ -46,6 +46,9 @@ final class CatalogWriter {
 
   void apply(CatalogChange change) {
     recordRevocations(change);
+    if (change.hasProject() && context.record().getFormatVersion() >= 4) {
+      recordFormerName(change.getProject());
+    }
     listOutdatedRows(change).ifPresent(this::deleteRows);
     if (change.getRemoved()) {
       deleteRows(listEntityRows(change));
@@ -66,6 +69,24 @@ final class CatalogWriter {
       case PROJECT -> catalog.findProject(change.getProject().getId()).map(this::listProjectRows);
       default -> Optional.empty();
     };
+  }
+
+  private void recordFormerName(Project project) {
+    Optional<Project> previous = catalog.findProject(project.getId());
+    String fullName = CatalogNames.formatFullName(project);
+    if (previous.map(CatalogNames::formatFullName).filter(fullName::equalsIgnoreCase).isEmpty()) {
+      context
+          .tables()
+          .delete(
+              CatalogTables.PROJECT_IDS_BY_FORMER_NAME, CatalogTables.createProjectKey(project));
+      previous.ifPresent(former ->
+          context
+              .tables()
+              .put(
+                  CatalogTables.PROJECT_IDS_BY_FORMER_NAME,
+                  CatalogTables.createProjectKey(former),
+                  project.getId()));
+    }
   }
 
   private void recordRevocations(CatalogChange change) {

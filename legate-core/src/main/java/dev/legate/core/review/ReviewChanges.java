@@ -57,9 +57,10 @@ final class ReviewChanges {
   }
 
   void apply(ReviewChange change) {
+    boolean belongsToReview = !change.hasStatus() && !change.hasRelease();
     checkInvariant(
         change.hasUpdate()
-            || change.hasStatus()
+            || !belongsToReview
             || tables.find(ReviewTables.ACTIVITY, Key.of(number)).isPresent(),
         "a change names review %d, which does not exist",
         number);
@@ -79,6 +80,7 @@ final class ReviewChanges {
               change.getAttention(),
               Attention::getStamp);
       case STATUS -> applyStatus(change.getStatus());
+      case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case AUTO_MERGE -> applyAutoMerge(change.getAutoMerge());
       case EVENT -> {
         appendEvent(change.getEvent());
@@ -89,7 +91,7 @@ final class ReviewChanges {
           throw new InvariantViolationException(
               "the record has a review change of an unknown kind; upgrade this site");
     }
-    if (!change.hasStatus()) {
+    if (belongsToReview) {
       ReviewFeed.append(tables, number);
     }
   }
@@ -180,6 +182,15 @@ final class ReviewChanges {
   private void applyStatus(CommitStatus status) {
     tables.put(
         ReviewTables.STATUSES, addStamp(Key.of(status.getCommitId()), status.getCreated()), status);
+    Key runKey = Key.of(status.getCheckRun().getId());
+    if (status.hasCheckRun()
+        && tables
+            .find(ReviewTables.CHECK_RUNS, runKey)
+            .filter(
+                stored -> WriteStamps.ORDER.compare(stored.getCreated(), status.getCreated()) > 0)
+            .isEmpty()) {
+      tables.put(ReviewTables.CHECK_RUNS, runKey, status);
+    }
   }
 
   private void applyAutoMerge(AutoMerge request) {

@@ -35,7 +35,8 @@ final class ReviewRescue {
     switch (change.getKindCase()) {
       case UPDATE -> rescueReview(change.getUpdate().getReview());
       case COMMENT -> rescueComment(change.getComment());
-      case RESOLUTION -> ReviewChanges.emit(context, change.getNumber(), change.toBuilder());
+      case RESOLUTION, RELEASE ->
+          ReviewChanges.emit(context, change.getNumber(), change.toBuilder());
       case ATTENTION, STATUS, AUTO_MERGE, MERGE_PREVIEW_ID, EVENT, KIND_NOT_SET -> {}
     }
   }

@@ -45,6 +45,7 @@ public final class ReviewStateMachine {
                   command.getResolveThread().getResolved());
       case SET_ATTENTION -> setAttention(context, review.get(), command.getSetAttention());
       case ADD_STATUS -> addStatus(context, command.getAddStatus());
+      case PUT_RELEASE -> Releases.putRelease(context, command.getPutRelease());
       case ADVANCE_HEAD -> advanceHead(context, review.get(), command.getAdvanceHead());
       case MERGE -> MergeHandler.commitMerge(context, review.get(), command.getMerge());
       case ENABLE_AUTO_MERGE ->
@@ -156,6 +157,13 @@ public final class ReviewStateMachine {
             .setId(context.allocateId())
             .setCreator(Reviews.toUser(context.actor()))
             .setCreated(WriteStamps.create(context));
+    if (input.hasCheckRun()) {
+      ReviewLimits.checkLine(
+          "external_id", input.getCheckRun().getExternalId(), ReviewLimits.MAX_URL_LENGTH);
+      if (input.getCheckRun().getId() == 0) {
+        status.getCheckRunBuilder().setId(status.getId()).setStartedAtMillis(context.timeMillis());
+      }
+    }
     ReviewChanges.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
     context.result().addReviewsBuilder().addCreatedIds(status.getId());
   }

@@ -5,6 +5,7 @@ import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Release;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
@@ -47,6 +48,18 @@ final class ReviewTables {
 
   /** (commit ID, logical time, site). */
   static final Table<CommitStatus> STATUSES = Table.ofMessages(0x27, CommitStatus.parser());
+
+  /** (check run ID); the value is the run's latest status. */
+  static final Table<CommitStatus> CHECK_RUNS = Table.ofMessages(0x38, CommitStatus.parser());
+
+  /** (release ID), including deleted releases, which the two indexes omit. */
+  static final Table<Release> RELEASES = Table.ofMessages(0x39, Release.parser());
+
+  /** (tag name, release ID). */
+  static final Table<Long> RELEASE_IDS_BY_TAG = Table.ofLongs(0x3a);
+
+  /** (logical time of creation, release ID). */
+  static final Table<Long> RELEASE_IDS_BY_TIME = Table.ofLongs(0x3b);
 
   /** (number, site). */
   static final Table<AutoMerge> AUTO_MERGES = Table.ofMessages(0x28, AutoMerge.parser());

@@ -296,6 +296,10 @@ public final class ReviewView {
     return tables.list(ReviewTables.STATUSES, Key.of(commitId)).reversed();
   }
 
+  public Optional<CommitStatus> findCheckRun(long id) {
+    return tables.find(ReviewTables.CHECK_RUNS, Key.of(id));
+  }
+
   public void forEachStatus(Consumer<CommitStatus> visitor) {
     tables.forEach(ReviewTables.STATUSES, visitor);
   }

@@ -167,6 +167,7 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.setSubmitAutoMerge(stamp));
       measureOnReview(command -> command.getCancelAutoMergeBuilder().setStamp(stamp));
       measureOnReview(command -> command.setCancelAllAutoMerges(true));
+      measureOnReview(command -> command.getPutReleaseBuilder().setTagName("v1"));
       measureOnReview(command -> command.setStoreMergePreviewId("a".repeat(40)));
       measure(frankfurt, buildMerge(frankfurt, number, _ -> {}));
       measureOnReview(command ->

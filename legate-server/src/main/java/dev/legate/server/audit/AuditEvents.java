@@ -124,6 +124,11 @@ final class AuditEvents {
               .put("context", status.getContext())
               .put("state", formatEnum(status.getState())));
     }
+    if (change.hasRelease()) {
+      return Stream.of(
+          createEvent(change.getRelease().getDeleted() ? "release.delete" : "release.update")
+              .put("tag", change.getRelease().getTagName()));
+    }
     ReviewUpdate update = change.getUpdate();
     Stream<ObjectNode> events =
         switch (change.getKindCase()) {

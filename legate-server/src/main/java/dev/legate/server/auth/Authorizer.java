@@ -31,7 +31,9 @@ public final class Authorizer {
     requireSiteReadable();
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
-            view.findProject(owner, name).flatMap(project -> findAccess(view, principal, project));
+            view.findProject(owner, name)
+                .or(() -> view.findProjectByFormerName(owner, name))
+                .flatMap(project -> findAccess(view, principal, project));
     ProjectAccess access =
         catalog
             .findInInstallation(view -> query.apply(view).filter(found -> found.has(required)))

@@ -11,12 +11,14 @@ import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.Comparison;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.review.CommitReviews;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.StatusService;
 import dev.legate.storage.LegateRepository;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -27,6 +29,15 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
     return new GraphObject()
         .put("oid", id)
         .compute("statusCheckRollup", _ -> findRollup(id))
+        .compute(
+            "associatedPullRequests",
+            arguments ->
+                Connections.pageList(
+                    arguments,
+                    context.readProject(
+                        access,
+                        snapshot -> CommitReviews.listNumbers(snapshot, ObjectId.fromString(id))),
+                    new PullRequestNodes(context, access)::loadReview))
         .computeTogether(
             () -> context.readProject(access, snapshot -> readContent(snapshot, id)),
             "messageHeadline",
@@ -34,6 +45,19 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
             "authoredDate",
             "committedDate",
             "authors");
+  }
+
+  Optional<GraphObject> findCommit(String id) {
+    return Optional.of(id)
+        .filter(ObjectId::isId)
+        .map(ObjectId::fromString)
+        .filter(objectId ->
+            context.readProject(
+                access,
+                snapshot ->
+                    snapshot.reader().has(objectId)
+                        && snapshot.reader().open(objectId).getType() == Constants.OBJ_COMMIT))
+        .map(commitId -> renderCommit(commitId.name()));
   }
 
   GraphObject compareWithBranch(ObjectId baseId, String branch) {

@@ -57,6 +57,11 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
             .put("createdAt", formatTime(review.getCreated()))
             .put("updatedAt", GitHubJson.formatTime(activity.getUpdatedAtMillis()))
             .put("closedAt", review.hasClosed() ? formatTime(review.getClosed()) : null)
+            .compute(
+                "authorAssociation",
+                _ ->
+                    GitHubStates.getAssociation(
+                        context.services().reviews().users(), access.project(), review.getAuthor()))
             .compute("author", _ -> renderUser(review.getAuthor()))
             .compute(
                 "labels",

@@ -68,6 +68,12 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
             "pullRequest",
             arguments -> reviews.loadReview(arguments.find("number", Integer.class).orElseThrow()))
         .compute(
+            "issueOrPullRequest",
+            arguments -> reviews.loadReview(arguments.find("number", Integer.class).orElseThrow()))
+        .compute(
+            "object",
+            arguments -> new CommitNodes(context, access).findCommit(arguments.getString("oid")))
+        .compute(
             "pullRequests",
             arguments ->
                 Connections.pageList(

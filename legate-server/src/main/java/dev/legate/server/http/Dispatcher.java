@@ -66,6 +66,9 @@ final class Dispatcher {
     http.header("X-Request-Id", origin.traceId()).header("X-Content-Type-Options", "nosniff");
     MDC.put("request", origin.traceId());
     try {
+      if (!route.isWrite() && GoImports.respondIfRequested(request)) {
+        return;
+      }
       accessControl.authorize(route, request);
       try (Task task = startTask(route, request)) {
         request.setTask(task);
@@ -110,6 +113,9 @@ final class Dispatcher {
     // This needs the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
     route.handler().handle(request);
+    if (route.client() == Route.Client.API && !route.isWrite()) {
+      request.applyEntityTag();
+    }
     request.sendBufferedResponse();
   }
 

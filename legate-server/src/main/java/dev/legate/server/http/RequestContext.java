@@ -7,6 +7,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -306,10 +309,31 @@ public final class RequestContext {
     return body;
   }
 
+  /** Gives a buffered response an ETag, and the status 304 if the client has that one. */
+  void applyEntityTag() throws IOException {
+    InputStream content = http.resultInputStream();
+    if (content == null || !content.markSupported() || http.statusCode() != 200) {
+      return;
+    }
+    // A page with unchanged items can gain a next page.
+    Hasher hasher =
+        Hashing.sha256()
+            .newHasher()
+            .putUnencodedChars(Strings.nullToEmpty(http.res().getHeader("Link")));
+    content.mark(Integer.MAX_VALUE);
+    content.transferTo(Funnels.asOutputStream(hasher));
+    content.reset();
+    String tag = "\"" + hasher.hash() + "\"";
+    http.header("ETag", "W/" + tag);
+    if (Strings.nullToEmpty(http.header("If-None-Match")).contains(tag)) {
+      http.status(304);
+    }
+  }
+
   /** Javalin would send the response itself, but only after its memory is released. */
   void sendBufferedResponse() throws IOException {
     InputStream content = http.resultInputStream();
-    if (content != null) {
+    if (content != null && http.statusCode() != 304) {
       task.getWorkingSet().clear();
       content.transferTo(openResponse());
     }

@@ -20,9 +20,9 @@ import dev.legate.server.review.ReviewUsers;
 import java.util.List;
 
 /** The URLs of a project's reviews, and the JSON that needs no Git objects. */
-record ReviewLinks(GitHubJson json, Project project) {
+public record ReviewLinks(GitHubJson json, Project project) {
 
-  static String formatTime(WriteStamp stamp) {
+  public static String formatTime(WriteStamp stamp) {
     return GitHubJson.formatTime(stamp.getTimeMillis());
   }
 
@@ -46,7 +46,7 @@ record ReviewLinks(GitHubJson json, Project project) {
     return GitHubStates.getAssociation(users, project, user);
   }
 
-  ObjectNode renderUser(ReviewUser user) {
+  public ObjectNode renderUser(ReviewUser user) {
     return json.renderUser(user.getId(), user.getLogin());
   }
 

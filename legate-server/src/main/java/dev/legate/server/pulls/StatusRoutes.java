@@ -49,6 +49,8 @@ public final class StatusRoutes {
     addCommitQuery(routes, "/statuses", StatusRoutes::listStatuses);
     addCommitQuery(routes, "/status", StatusRoutes::getCombinedStatus);
     addCommitQuery(routes, "/pulls", StatusRoutes::listPulls);
+    addCommitQuery(routes, "/check-runs", CheckRunRoutes::listRuns);
+    new CheckRunRoutes(services, renderers).register(routes);
     routes.post(REPOSITORY + "/statuses/{ref}", PullRequests.WRITER, this::createStatus);
   }
 
@@ -76,7 +78,8 @@ public final class StatusRoutes {
         (request, context) -> {
           Optional<ObjectId> branchTip =
               context.snapshot().findBranchTip(request.pathParam("ref") + suffix);
-          if (branchTip.isPresent() && findCommitId(request, context.snapshot()).isEmpty()) {
+          if (branchTip.isPresent()
+              && findCommitId(request, context.snapshot(), request.pathParam("ref")).isEmpty()) {
             request
                 .http()
                 .redirect(context.links().getApiUrl() + "/commits/" + branchTip.get().name());
@@ -153,21 +156,21 @@ public final class StatusRoutes {
         number -> new PullJson(context).renderSummary(context.reviews().getReview(number)));
   }
 
-  private static String resolveCommitId(RequestContext request, ReviewSnapshot snapshot)
+  static String resolveCommitId(RequestContext request, ReviewSnapshot snapshot)
       throws IOException {
-    return findCommitId(request, snapshot)
+    return findCommitId(request, snapshot, request.pathParam("ref"))
         .orElseThrow(() -> HttpError.notFound("No commit found for " + request.pathParam("ref")));
   }
 
-  private static Optional<String> findCommitId(RequestContext request, ReviewSnapshot snapshot)
-      throws IOException {
+  static Optional<String> findCommitId(
+      RequestContext request, ReviewSnapshot snapshot, String revision) throws IOException {
     try (Repository repository =
         new LegateRepository(
             snapshot.objects(),
             snapshot.project(),
             request.access().project().getDefaultBranch())) {
       return new BrowseService()
-          .resolveCommit(repository, request.pathParam("ref"))
+          .resolveCommit(repository, revision)
           .map(commit -> commit.id().name());
     }
   }

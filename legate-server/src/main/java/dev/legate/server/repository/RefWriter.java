@@ -34,7 +34,11 @@ final class RefWriter {
   }
 
   void updateRef(RepositoryRequest request, RefUpdate.Builder update, ObjectPayload objects) {
-    ProjectAccess access = request.context().access();
+    updateRef(request.context().access(), request.context().requestId(), update, objects);
+  }
+
+  void updateRef(
+      ProjectAccess access, String requestId, RefUpdate.Builder update, ObjectPayload objects) {
     access.require(Permission.WRITE);
     String name = update.getName();
     if (!RefFormat.isValidName(name) || RefNames.isUpload(name)) {
@@ -43,7 +47,7 @@ final class RefWriter {
     requireAccepted(
         federation.execute(
             access
-                .newCommand(request.context().requestId())
+                .newCommand(requestId)
                 .setObjects(objects)
                 .setPush(Push.newBuilder().addUpdates(update))
                 .build()));

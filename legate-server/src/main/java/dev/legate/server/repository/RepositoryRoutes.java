@@ -6,6 +6,7 @@ import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
+import dev.legate.server.review.ReviewStore;
 
 /** Registers the routes of this package. */
 public final class RepositoryRoutes {
@@ -24,6 +25,8 @@ public final class RepositoryRoutes {
         .register(routes, opener);
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);
+    ArchiveRoutes.register(routes, opener);
+    new ReleaseRoutes(new ReviewStore(cluster, federation), writer).register(routes, opener);
     ContentRoutes.register(routes, opener);
     new FileWriteRoutes(writer).register(routes, opener);
   }

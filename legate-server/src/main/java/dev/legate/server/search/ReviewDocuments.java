@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -32,9 +31,9 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "2";
+  static final String SCHEMA_VERSION = "3";
 
-  static final Analyzer ANALYZER = new StandardAnalyzer();
+  static final Analyzer ANALYZER = new TextAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";
   static final String NUMBER_VALUES = "numberValue";
   static final String CREATION_TIME_VALUES = "creationTime";
@@ -85,6 +84,7 @@ final class ReviewDocuments {
           }
           return true;
         });
+    text.append(TextAnalyzer.splitCamelCaseWords(text.toString()));
     String words = WORD_JOINERS.replaceFrom(SearchQuery.normalize(text.toString()), ' ');
 
     Document document = new Document();

@@ -113,7 +113,7 @@ public final class ReviewSearch {
             .build();
     Timer.Sample sample = Timer.start();
     List<Optional<ShardSearchResponse>> responses =
-        cluster.queryAllShards(() -> askShards(principal, request));
+        cluster.queryAllShards(() -> queryShards(principal, request));
     sample.stop(timer);
     boolean incomplete = responses.stream().anyMatch(Optional::isEmpty);
     return IntStream.range(0, queries.size())
@@ -126,7 +126,7 @@ public final class ReviewSearch {
         .toList();
   }
 
-  private List<Optional<ShardSearchResponse>> askShards(
+  private List<Optional<ShardSearchResponse>> queryShards(
       Principal principal, ShardSearchRequest request) {
     List<ShardLocation> shards =
         request.getProjectId() == 0

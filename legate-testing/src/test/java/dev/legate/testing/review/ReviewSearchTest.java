@@ -37,7 +37,7 @@ class ReviewSearchTest {
     asha.post(fixture.formatIssuePath(login, "/labels"), List.of("On hold"));
     asha.post(
         fixture.formatIssuePath(billing, "/comments"),
-        Map.of("body", "See Invoice.java: Größe 发票金额"));
+        Map.of("body", "See Invoice.java: Größe 发票金额, timeouts in SessionStore at the Café"));
     asha.patch(fixture.formatPullPath(billing, ""), Map.of("state", "closed"));
 
     for (TestNode node : fixture.replica.nodes()) {
@@ -50,6 +50,8 @@ class ReviewSearchTest {
           List.of(
               "is:closed",
               "invoice größe",
+              "timeout session cafe",
+              "sessionstore",
               "发票",
               "-login",
               fixture.git.resolveRevision("HEAD").substring(0, 9))) {

@@ -61,6 +61,13 @@
   parameters: {ref: [heads/$branch]}
 - routes: /git/(matching-)?refs/
   parameters: {ref: [heads]}
+- routes: ^POST .*/check-runs$
+  body: {name: ci, head_sha: $tip}
+# A tag has one release, and the test knows no IDs.
+- routes: ^POST .*/releases$|/releases/|/check-runs/
+  parameters: {tag: [v1]}
+  body: {tag_name: v1}
+  mayFail: true
 - routes: ^POST .*/statuses/
   body: {state: success}
 - routes: ^POST .*/pulls$

@@ -1,0 +1,105 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Release;
+import dev.legate.core.proto.ReviewChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** Reads and writes a project's releases. */
+public final class Releases {
+  private static final int MAX_BODY_LENGTH = 125_000;
+
+  private final Tables tables;
+
+  public Releases(ProjectView project) {
+    this.tables = project.tables();
+  }
+
+  /** Finds a release by ID, even a deleted one. */
+  public Optional<Release> findRelease(long id) {
+    return tables.find(ReviewTables.RELEASES, Key.of(id));
+  }
+
+  /** Sites can each create a release for one tag during a cut. All then return the same one. */
+  public Optional<Release> findByTag(String tagName) {
+    return tables
+        .findFirst(ReviewTables.RELEASE_IDS_BY_TAG, Key.of(tagName), ScanOrder.ASCENDING)
+        .flatMap(this::findRelease);
+  }
+
+  /** Returns up to {@code limit} releases that match {@code filter}, newest first. */
+  public List<Release> listReleases(Predicate<Release> filter, int offset, int limit) {
+    List<Release> releases = new ArrayList<>();
+    AtomicInteger matchCount = new AtomicInteger();
+    tables.scan(
+        ReviewTables.RELEASE_IDS_BY_TIME,
+        Key.EMPTY,
+        ScanOrder.DESCENDING,
+        id -> {
+          findRelease(id)
+              .filter(release -> filter.test(release) && matchCount.incrementAndGet() > offset)
+              .ifPresent(releases::add);
+          return releases.size() < limit;
+        });
+    return releases;
+  }
+
+  /** Refuses a {@code release} that exceeds a limit, or is a second one for its tag. */
+  public void checkRelease(Release release) {
+    ReviewLimits.checkNotBlank("tag_name", release.getTagName());
+    ReviewLimits.checkLine("tag_name", release.getTagName(), ReviewLimits.MAX_TITLE_LENGTH);
+    ReviewLimits.checkLine(
+        "target_commitish", release.getTargetCommitish(), ReviewLimits.MAX_TITLE_LENGTH);
+    ReviewLimits.checkLine("name", release.getName(), ReviewLimits.MAX_TITLE_LENGTH);
+    ReviewLimits.checkCount("characters in the body", release.getBody().length(), MAX_BODY_LENGTH);
+    if (release.getId() == 0 && findByTag(release.getTagName()).isPresent()) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS, "the tag %s already has a release".formatted(release.getTagName()));
+    }
+  }
+
+  static void putRelease(CommandContext context, Release input) {
+    new Releases(context.view()).checkRelease(input);
+    Release.Builder release = input.toBuilder().setUpdated(WriteStamps.create(context));
+    if (input.getId() == 0) {
+      release
+          .setId(context.allocateId())
+          .setAuthor(Reviews.toUser(context.actor()))
+          .setCreated(release.getUpdated());
+    }
+    ReviewChanges.emit(context, 0, ReviewChange.newBuilder().setRelease(release));
+    context.result().addReviewsBuilder().addCreatedIds(release.getId());
+  }
+
+  static void applyRelease(MutableTables tables, Release release) {
+    long id = release.getId();
+    if (tables
+        .find(ReviewTables.RELEASES, Key.of(id))
+        .filter(stored -> WriteStamps.ORDER.compare(stored.getUpdated(), release.getUpdated()) > 0)
+        .isPresent()) {
+      return;
+    }
+    tables.put(ReviewTables.RELEASES, Key.of(id), release);
+    tables.putOrDelete(
+        ReviewTables.RELEASE_IDS_BY_TAG,
+        Key.of(release.getTagName()).add(id),
+        id,
+        !release.getDeleted());
+    tables.putOrDelete(
+        ReviewTables.RELEASE_IDS_BY_TIME,
+        Key.of(release.getCreated().getLogicalTime()).add(id),
+        id,
+        !release.getDeleted());
+  }
+}

@@ -1,0 +1,165 @@
+package dev.legate.server.repository;
+
+import static dev.legate.server.repository.RepositoryRequest.PATH;
+import static dev.legate.server.repository.RepositoryRequest.READ;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.admission.Reservation;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.archivers.ArchiveEntry;
+import org.apache.commons.compress.archivers.ArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.zip.UnixStat;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
+
+/** Streams the files of a commit as a tarball or a ZIP file. */
+final class ArchiveRoutes {
+  /** Trees can share subtrees, so a few objects can stand for any number of paths. */
+  private static final int MAX_ENTRY_COUNT = 1_000_000;
+
+  /** The heap that an entry takes until the ZIP file's central directory is written. */
+  private static final int ZIP_ENTRY_BYTES = 600;
+
+  private static final int MAX_LINK_BYTES = 4096;
+
+  /** {@code content} is null for a directory. */
+  private record Entry(String path, int mode, Instant time, @Nullable ObjectLoader content) {}
+
+  private interface EntryWriter {
+    void writeEntry(Entry entry) throws IOException;
+  }
+
+  private ArchiveRoutes() {}
+
+  static void register(Routes routes, RepositoryRequest.Opener opener) {
+    for (String suffix : List.of("", "/<ref>")) {
+      routes.get(PATH + "/tarball" + suffix, READ, opener.wrap(ArchiveRoutes::sendTarball));
+      routes.get(PATH + "/zipball" + suffix, READ, opener.wrap(ArchiveRoutes::sendZipball));
+    }
+  }
+
+  private static void sendTarball(RepositoryRequest request) throws IOException {
+    RevCommit commit = startResponse(request, "application/x-gzip", ".tar.gz");
+    var tar =
+        new TarArchiveOutputStream(
+            new GZIPOutputStream(request.context().openBinaryResponse()), UTF_8.name());
+    tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+    tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
+    writeEntries(
+        request,
+        commit,
+        entry -> {
+          ObjectLoader content = entry.content();
+          TarArchiveEntry header;
+          if (content != null
+              && FileMode.SYMLINK.equals(entry.mode())
+              && content.getSize() <= MAX_LINK_BYTES) {
+            header = new TarArchiveEntry(entry.path(), TarConstants.LF_SYMLINK);
+            header.setLinkName(new String(content.getCachedBytes(MAX_LINK_BYTES), UTF_8));
+            content = null;
+          } else {
+            header = new TarArchiveEntry(entry.path());
+            header.setSize(content == null ? 0 : content.getSize());
+          }
+          header.setMode(entry.mode() & UnixStat.PERM_MASK);
+          header.setModTime(FileTime.from(entry.time()));
+          putEntry(tar, header, content);
+        });
+    // Closing after a failure would make a partial archive look complete.
+    tar.close();
+  }
+
+  private static void sendZipball(RepositoryRequest request) throws IOException {
+    RevCommit commit = startResponse(request, "application/zip", ".zip");
+    Reservation directory = request.context().task().newReservation();
+    var zip = new ZipArchiveOutputStream(request.context().openBinaryResponse());
+    writeEntries(
+        request,
+        commit,
+        entry -> {
+          directory.add(ZIP_ENTRY_BYTES + 2L * entry.path().length());
+          var header = new ZipArchiveEntry(entry.path());
+          header.setUnixMode(entry.mode());
+          header.setTime(FileTime.from(entry.time()));
+          header.setSize(entry.content() == null ? 0 : entry.content().getSize());
+          putEntry(zip, header, entry.content());
+        });
+    zip.close();
+  }
+
+  private static RevCommit startResponse(
+      RepositoryRequest request, String mediaType, String extension) throws IOException {
+    Context http = request.context().http();
+    ObjectId commitId =
+        request.resolveCommit(http.pathParamMap().getOrDefault("ref", Constants.HEAD)).id();
+    http.contentType(mediaType)
+        .header(
+            "Content-Disposition",
+            "attachment; filename=" + formatName(request, commitId) + extension);
+    request.context().task().getWorkingSet().assumeStreaming();
+    return request.repository().parseCommit(commitId);
+  }
+
+  private static String formatName(RepositoryRequest request, ObjectId commitId) {
+    return "%s-%.7s"
+        .formatted(request.context().access().fullName().replace('/', '-'), commitId.name());
+  }
+
+  private static void writeEntries(RepositoryRequest request, RevCommit commit, EntryWriter writer)
+      throws IOException {
+    String prefix = formatName(request, commit) + "/";
+    Instant time = Instant.ofEpochSecond(Math.max(0, commit.getCommitTime()));
+    int directoryMode = UnixStat.DIR_FLAG | UnixStat.DEFAULT_DIR_PERM;
+    writer.writeEntry(new Entry(prefix, directoryMode, time, null));
+    try (TreeWalk walk = new TreeWalk(request.repository())) {
+      walk.addTree(commit.getTree());
+      for (int entryCount = 0; walk.next(); entryCount++) {
+        if (entryCount == MAX_ENTRY_COUNT) {
+          throw HttpError.invalid("An archive has at most %d entries".formatted(MAX_ENTRY_COUNT));
+        }
+        String path = prefix + walk.getPathString();
+        FileMode mode = walk.getFileMode();
+        if (mode.getObjectType() == Constants.OBJ_BLOB) {
+          int linkPermissions = mode.equals(FileMode.TYPE_SYMLINK) ? UnixStat.DEFAULT_LINK_PERM : 0;
+          writer.writeEntry(
+              new Entry(
+                  path,
+                  mode.getBits() | linkPermissions,
+                  time,
+                  walk.getObjectReader().open(walk.getObjectId(0))));
+        } else {
+          writer.writeEntry(new Entry(path + "/", directoryMode, time, null));
+        }
+        if (walk.isSubtree()) {
+          walk.enterSubtree();
+        }
+      }
+    }
+  }
+
+  private static <E extends ArchiveEntry> void putEntry(
+      ArchiveOutputStream<E> archive, E header, @Nullable ObjectLoader content) throws IOException {
+    archive.putArchiveEntry(header);
+    if (content != null) {
+      content.copyTo(archive);
+    }
+    archive.closeArchiveEntry();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.legate.server.repository;
+
+import static com.google.common.base.Strings.emptyToNull;
+import static dev.legate.server.repository.RepositoryRequest.PATH;
+import static dev.legate.server.repository.RepositoryRequest.READ;
+import static dev.legate.server.repository.RepositoryRequest.WRITE;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Release;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.Releases;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.PageRequest;
+import dev.legate.server.http.Parameters;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.pulls.ReviewLinks;
+import dev.legate.server.review.ReviewStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** GitHub's release endpoints, without assets. */
+final class ReleaseRoutes {
+  private record ReleaseInput(
+      @Nullable String tagName,
+      @Nullable String targetCommitish,
+      @Nullable String name,
+      @Nullable String body,
+      @Nullable Boolean draft,
+      @Nullable Boolean prerelease) {
+    Release applyTo(Release base) {
+      Release.Builder release = base.toBuilder();
+      Optional.ofNullable(tagName).ifPresent(release::setTagName);
+      Optional.ofNullable(emptyToNull(targetCommitish)).ifPresent(release::setTargetCommitish);
+      Optional.ofNullable(name).ifPresent(release::setName);
+      Optional.ofNullable(body).ifPresent(release::setBody);
+      Optional.ofNullable(draft).ifPresent(release::setDraft);
+      Optional.ofNullable(prerelease).ifPresent(release::setPrerelease);
+      return release.build();
+    }
+  }
+
+  private final ReviewStore store;
+  private final RefWriter refWriter;
+
+  ReleaseRoutes(ReviewStore store, RefWriter refWriter) {
+    this.store = store;
+    this.refWriter = refWriter;
+  }
+
+  void register(Routes routes, RepositoryRequest.Opener opener) {
+    String path = PATH + "/releases";
+    routes.get(path, READ, opener.wrap(ReleaseRoutes::listReleases));
+    routes.get(
+        path + "/latest",
+        READ,
+        opener.wrap(request ->
+            respondWithRelease(
+                request,
+                new Releases(request.view())
+                        .listReleases(
+                            release -> !release.getDraft() && !release.getPrerelease(), 0, 1)
+                        .stream()
+                        .findFirst())));
+    routes.get(
+        path + "/tags/<tag>",
+        READ,
+        opener.wrap(request ->
+            respondWithRelease(
+                request,
+                new Releases(request.view()).findByTag(request.context().pathParam("tag")))));
+    routes.get(
+        path + "/{id}",
+        READ,
+        opener.wrap(request -> respondWithRelease(request, findById(request))));
+    routes.post(
+        path,
+        WRITE,
+        opener.wrap(request ->
+            putRelease(
+                request,
+                Release.newBuilder().setTargetCommitish(request.getDefaultBranch()).build())));
+    routes.patch(
+        path + "/{id}",
+        WRITE,
+        opener.wrap(request -> putRelease(request, requireVisible(request, findById(request)))));
+    routes.delete(path + "/{id}", WRITE, opener.wrap(this::deleteRelease));
+  }
+
+  private static void listReleases(RepositoryRequest request) {
+    PageRequest page = request.context().page();
+    List<Release> releases =
+        new Releases(request.view())
+            .listReleases(release -> isVisible(request, release), page.offset(), page.size() + 1);
+    request
+        .context()
+        .respondSlice(
+            releases.stream()
+                .limit(page.size())
+                .map(release -> renderRelease(request, release))
+                .toList(),
+            releases.size() > page.size());
+  }
+
+  private void putRelease(RepositoryRequest request, Release base) throws IOException {
+    RequestContext context = request.context();
+    Parameters.rejectFields(context, "generate_release_notes", "discussion_category_name");
+    Release release = context.readBody(ReleaseInput.class).applyTo(base);
+    if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
+      throw HttpError.invalid("tag_name cannot change; create another release");
+    }
+    if (request.view().log().findResult(context.requestId()).isEmpty()) {
+      new Releases(request.view()).checkRelease(release);
+      createMissingTag(request, release);
+    }
+    long id =
+        store
+            .execute(
+                context.access(),
+                ReviewCommand.newBuilder().setPutRelease(release),
+                context.requestId())
+            .getReviews(0)
+            .getCreatedIds(0);
+    Release stored =
+        store.readResult(
+            context.access().projectId(),
+            snapshot -> new Releases(snapshot.project()).findRelease(id).orElseThrow());
+    context.respond(base.getId() == 0 ? 201 : 200, renderRelease(request, stored));
+  }
+
+  private void createMissingTag(RepositoryRequest request, Release release) throws IOException {
+    String refName = RefNames.TAG_PREFIX + release.getTagName();
+    if (!release.getDraft() && request.view().refs().find(refName).isEmpty()) {
+      ObjectId commitId = request.resolveCommit(release.getTargetCommitish()).id();
+      refWriter.updateRef(
+          request.context().access(),
+          request.context().requestId() + "/tag",
+          RefUpdate.newBuilder().setName(refName).setNewId(commitId.name()),
+          request.project().objects().referTo(List.of(commitId)));
+    }
+  }
+
+  private void deleteRelease(RepositoryRequest request) {
+    RequestContext context = request.context();
+    if (request.view().log().findResult(context.requestId()).isEmpty()) {
+      Release release = requireVisible(request, findById(request));
+      store.execute(
+          context.access(),
+          ReviewCommand.newBuilder()
+              .setPutRelease(release.toBuilder().clearBody().setDeleted(true)),
+          context.requestId());
+    }
+    context.respondNoContent();
+  }
+
+  private static Optional<Release> findById(RepositoryRequest request) {
+    return new Releases(request.view()).findRelease(request.context().pathParamAsLong("id"));
+  }
+
+  private static boolean isVisible(RepositoryRequest request, Release release) {
+    return !release.getDeleted()
+        && (!release.getDraft() || request.context().access().has(Permission.WRITE));
+  }
+
+  private static Release requireVisible(RepositoryRequest request, Optional<Release> release) {
+    return release
+        .filter(found -> isVisible(request, found))
+        .orElseThrow(() -> HttpError.notFound("No such release"));
+  }
+
+  private static void respondWithRelease(RepositoryRequest request, Optional<Release> release) {
+    request.context().respond(renderRelease(request, requireVisible(request, release)));
+  }
+
+  private static ObjectNode renderRelease(RepositoryRequest request, Release release) {
+    String url = request.getApiUrl() + "/releases/" + release.getId();
+    String tag = CommitJson.escapePath(release.getTagName());
+    String createdAt = ReviewLinks.formatTime(release.getCreated());
+    ObjectNode json =
+        Json.object()
+            .put("id", release.getId())
+            .put("node_id", GitHubJson.formatNodeId("Release", release.getId()))
+            .put("url", url)
+            .put("html_url", request.getHtmlUrl() + "/tree/" + tag)
+            .put("assets_url", url + "/assets")
+            .put("upload_url", url + "/assets{?name,label}")
+            .put("tarball_url", request.getApiUrl() + "/tarball/refs/tags/" + tag)
+            .put("zipball_url", request.getApiUrl() + "/zipball/refs/tags/" + tag)
+            .put("tag_name", release.getTagName())
+            .put("target_commitish", release.getTargetCommitish())
+            .put("name", release.getName())
+            .put("body", release.getBody())
+            .put("draft", release.getDraft())
+            .put("prerelease", release.getPrerelease())
+            .put("created_at", createdAt)
+            .put("published_at", release.getDraft() ? null : createdAt);
+    json.putArray("assets");
+    return json.set(
+        "author",
+        new ReviewLinks(GitHubJson.from(request.context()), request.context().access().project())
+            .renderUser(release.getAuthor()));
+  }
+}
