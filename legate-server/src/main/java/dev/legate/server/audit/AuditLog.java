@@ -2,7 +2,7 @@ package dev.legate.server.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
@@ -27,7 +27,7 @@ public final class AuditLog {
   /** A page ends with the entry that exceeds this. */
   private static final int MAX_PAGE_RECORD_BYTES = 1 << 20;
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final FlaggedWrites flaggedWrites;
 
   /**
@@ -54,7 +54,7 @@ public final class AuditLog {
   /** {@code next} is empty on the last page. */
   public record Page(List<ObjectNode> entries, Optional<Start> next) {}
 
-  AuditLog(SiteCluster cluster, FlaggedWrites flaggedWrites) {
+  AuditLog(SiteLog cluster, FlaggedWrites flaggedWrites) {
     this.cluster = cluster;
     this.flaggedWrites = flaggedWrites;
   }

@@ -5,7 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -28,10 +28,10 @@ public final class DefaultBranches {
   private static final List<String> CONVENTIONAL_NAMES = List.of("main", "master", "trunk");
 
   private final Catalog catalog;
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
 
-  DefaultBranches(Catalog catalog, SiteCluster cluster, Federation federation) {
+  DefaultBranches(Catalog catalog, SiteLog cluster, Federation federation) {
     this.catalog = catalog;
     this.cluster = cluster;
     this.federation = federation;

@@ -3,7 +3,7 @@ package dev.legate.server.catalog;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
@@ -37,10 +37,10 @@ public final class ProtectionService {
   public record Matches(List<String> names, boolean truncated) {}
 
   private final Catalog catalog;
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
 
-  ProtectionService(Catalog catalog, SiteCluster cluster, Federation federation) {
+  ProtectionService(Catalog catalog, SiteLog cluster, Federation federation) {
     this.catalog = catalog;
     this.cluster = cluster;
     this.federation = federation;

@@ -3,7 +3,7 @@ package dev.legate.server.git;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectReader;
 
 /** Saves a new branch under the site's own prefix if its name needs an unreachable site. */
-record PushRedirector(SiteCluster cluster, Federation federation, RedirectSettings settings) {
+record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings settings) {
   private static final String OPTION = "redirect";
   private static final String DISMISS_OPTION = "redirect.dismiss";
 

@@ -1,7 +1,7 @@
 package dev.legate.server.git;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -24,16 +24,13 @@ import java.util.Optional;
  */
 final class RepeatablePush {
   private final IncomingPush push;
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
   private final PushPart identity;
   private final Map<String, Integer> indexesByRefName = new HashMap<>();
 
   RepeatablePush(
-      IncomingPush push,
-      TruncatedGeneration generation,
-      SiteCluster cluster,
-      Federation federation) {
+      IncomingPush push, TruncatedGeneration generation, SiteLog cluster, Federation federation) {
     this.push = push;
     this.cluster = cluster;
     this.federation = federation;

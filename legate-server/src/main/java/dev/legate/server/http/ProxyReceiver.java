@@ -1,6 +1,6 @@
 package dev.legate.server.http;
 
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SitePlacement;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ProxyReceiver {
   private static final String ORIGIN_ATTRIBUTE = RequestOrigin.class.getName();
 
-  private final SiteCluster cluster;
+  private final SitePlacement cluster;
   private final Duration idleTimeout;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final Graceful.Shutdown shutdown =
@@ -34,7 +34,7 @@ final class ProxyReceiver {
       };
   private volatile @Nullable ConnectionMetaData connection;
 
-  ProxyReceiver(SiteCluster cluster, Duration idleTimeout) {
+  ProxyReceiver(SitePlacement cluster, Duration idleTimeout) {
     this.cluster = cluster;
     this.idleTimeout = idleTimeout;
   }

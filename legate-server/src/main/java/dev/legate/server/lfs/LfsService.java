@@ -1,7 +1,7 @@
 package dev.legate.server.lfs;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
@@ -27,7 +27,7 @@ import java.util.Optional;
  * is a record in the project's stream, so every site has it before any ref that was pushed later.
  */
 final class LfsService {
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
   private final NodeStore store;
   private final long maxObjectBytes;
@@ -43,7 +43,7 @@ final class LfsService {
   }
 
   LfsService(
-      SiteCluster cluster,
+      SiteLog cluster,
       Federation federation,
       NodeStore store,
       long maxObjectBytes,

@@ -1,6 +1,6 @@
 package dev.legate.server.node;
 
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.AccessRule;
@@ -18,7 +18,7 @@ final class HealthRoutes {
 
   HealthRoutes(
       BooleanSupplier readiness,
-      SiteCluster cluster,
+      SiteLog cluster,
       Authenticator authenticator,
       PrometheusMeterRegistry meters) {
     // Operators need metrics most when the node cannot confirm that its catalog is current.

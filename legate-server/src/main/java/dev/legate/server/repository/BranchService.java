@@ -4,7 +4,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Push;
@@ -21,7 +21,7 @@ import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Renames branches. A renaming is an atomic push, so the rules for both names apply to it. */
-public record BranchService(SiteCluster cluster, Federation federation) {
+public record BranchService(SiteLog cluster, Federation federation) {
   /** Returns the branch under its new name. */
   @CanIgnoreReturnValue
   public RefState renameBranch(

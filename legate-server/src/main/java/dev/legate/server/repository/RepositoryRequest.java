@@ -3,7 +3,7 @@ package dev.legate.server.repository;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
@@ -39,7 +39,7 @@ record RepositoryRequest(
   }
 
   /** Adapts handlers to routes by opening the project for the duration of each request. */
-  record Opener(SiteCluster cluster, BrowseService browser) {
+  record Opener(SiteLog cluster, BrowseService browser) {
     RouteHandler wrap(Handler handler) {
       return context -> {
         Project settings = context.access().project();

@@ -4,7 +4,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -19,7 +19,7 @@ import java.io.UncheckedIOException;
 
 /** Reads and writes the review state of the projects that this node holds. */
 public final class ReviewStore {
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
 
   /** A computation on one snapshot. */
@@ -28,7 +28,7 @@ public final class ReviewStore {
     T run(ReviewSnapshot snapshot) throws IOException;
   }
 
-  public ReviewStore(SiteCluster cluster, Federation federation) {
+  public ReviewStore(SiteLog cluster, Federation federation) {
     this.cluster = cluster;
     this.federation = federation;
   }

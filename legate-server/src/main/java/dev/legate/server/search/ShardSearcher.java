@@ -3,7 +3,7 @@ package dev.legate.server.search;
 import com.google.common.collect.Lists;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Refusal.Code;
@@ -27,11 +27,11 @@ final class ShardSearcher {
   /** A node that needs longer is rebuilding its index, and another replica answers instead. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final SearchIndexer indexer;
   private final Authorizer authorizer;
 
-  ShardSearcher(SiteCluster cluster, SearchIndexer indexer, Authorizer authorizer) {
+  ShardSearcher(SiteLog cluster, SearchIndexer indexer, Authorizer authorizer) {
     this.cluster = cluster;
     this.indexer = indexer;
     this.authorizer = authorizer;

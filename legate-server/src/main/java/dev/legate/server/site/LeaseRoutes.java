@@ -6,7 +6,7 @@ import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
@@ -39,10 +39,10 @@ final class LeaseRoutes {
     }
   }
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final FederationNode federation;
 
-  LeaseRoutes(SiteCluster cluster, FederationNode federation) {
+  LeaseRoutes(SiteLog cluster, FederationNode federation) {
     this.cluster = cluster;
     this.federation = federation;
   }

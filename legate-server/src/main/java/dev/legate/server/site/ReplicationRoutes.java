@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.policy.NumberReserve;
@@ -34,10 +34,10 @@ final class ReplicationRoutes {
 
   private record ReserveBody(int count) {}
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
 
-  ReplicationRoutes(SiteCluster cluster, Federation federation) {
+  ReplicationRoutes(SiteLog cluster, Federation federation) {
     this.cluster = cluster;
     this.federation = federation;
   }

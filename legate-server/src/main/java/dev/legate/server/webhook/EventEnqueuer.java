@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
@@ -37,7 +37,7 @@ final class EventEnqueuer {
   private static final int MAX_PAYLOAD_BYTES = 3 << 20;
   private static final int TRUNCATED_TEXT_LENGTH = 1024;
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Catalog catalog;
   private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
@@ -46,7 +46,7 @@ final class EventEnqueuer {
   private final RecordReader reader;
 
   EventEnqueuer(
-      SiteCluster cluster,
+      SiteLog cluster,
       Catalog catalog,
       HookStore hooks,
       List<WebhookEvent.Source> sources,

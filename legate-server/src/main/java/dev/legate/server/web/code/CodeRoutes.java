@@ -1,7 +1,7 @@
 package dev.legate.server.web.code;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.browse.HistoryTimeoutException;
@@ -14,7 +14,7 @@ import java.io.IOException;
 import org.eclipse.jgit.lib.Repository;
 
 /** Registers pages that read one snapshot of a project. */
-public record CodeRoutes(Routes routes, SiteCluster cluster) {
+public record CodeRoutes(Routes routes, SiteLog cluster) {
   interface Handler {
     void handle(RequestContext request, ProjectView view, Repository repository) throws IOException;
   }

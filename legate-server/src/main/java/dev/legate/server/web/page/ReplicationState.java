@@ -1,7 +1,7 @@
 package dev.legate.server.web.page;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
@@ -12,7 +12,7 @@ import dev.legate.server.http.Routes;
 import java.util.Map;
 
 /** What open pages poll to keep the banner and their pending marks current. */
-public record ReplicationState(SiteCluster cluster, PageRenderer pages) {
+public record ReplicationState(SiteLog cluster, PageRenderer pages) {
   public void registerRoutes(Routes routes) {
     routes.get(
         "/-/link",

@@ -1,7 +1,7 @@
 package dev.legate.server.web.project;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Lease;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
@@ -14,10 +14,10 @@ import java.util.TreeMap;
 
 /** Which site owns what in a project, and how many review numbers each replica holds. */
 public final class LeasePages {
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final PageRenderer pages;
 
-  public LeasePages(SiteCluster cluster, PageRenderer pages) {
+  public LeasePages(SiteLog cluster, PageRenderer pages) {
     this.cluster = cluster;
     this.pages = pages;
   }

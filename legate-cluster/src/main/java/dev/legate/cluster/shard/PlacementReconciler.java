@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Moves the membership and the leadership of the shards that this node leads where they belong. */
-public final class LeaderDuties {
-  private static final Logger logger = LoggerFactory.getLogger(LeaderDuties.class);
+public final class PlacementReconciler {
+  private static final Logger logger = LoggerFactory.getLogger(PlacementReconciler.class);
   private static final int MAX_SUCCESSOR_LAG_ENTRIES = 32;
   private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -44,7 +44,7 @@ public final class LeaderDuties {
   private final ShardRegistry shards;
   private final Map<Integer, ScheduledTransfer> scheduledTransfers = new HashMap<>();
 
-  public LeaderDuties(NodeContext context, ShardRegistry shards) {
+  public PlacementReconciler(NodeContext context, ShardRegistry shards) {
     this.context = context;
     this.shards = shards;
   }

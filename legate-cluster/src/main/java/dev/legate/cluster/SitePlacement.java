@@ -1,0 +1,25 @@
+package dev.legate.cluster;
+
+import java.util.List;
+
+/** Tells which nodes of a site hold each project and shard. */
+public interface SitePlacement {
+  /** Returns whether this node holds a replica of the project that can serve reads. */
+  boolean isLocal(long projectId);
+
+  /** Returns the project's shard, which is assigned on first use and never changes. */
+  ShardLocation locate(long projectId);
+
+  /** Returns all shards of the site, including the metadata shard. */
+  List<ShardLocation> listShards();
+
+  List<NodeAddress> listNodes();
+
+  /** Returns the names of the nodes that have left the site, whose certificates are revoked. */
+  List<String> listRemovedNodes();
+
+  /** Returns whether this node believes that it leads the shard. No safety rule may rely on it. */
+  boolean isLeader(int shardId);
+
+  void addLeadershipListener(LeadershipListener listener);
+}
