@@ -24,6 +24,11 @@ import java.util.function.Consumer;
 
 /** Evaluates a push: all of its ref updates and their review changes become one record. */
 public final class PushHandler {
+  /**
+   * A replica needs a call for each lease that it borrows, whereas the primary recalls in batches.
+   */
+  private static final int MAX_REPLICA_LOAN_COUNT = 16;
+
   private PushHandler() {}
 
   public static void handle(CommandContext context, Push push) {
@@ -107,7 +112,7 @@ public final class PushHandler {
     }
     boolean singleOwner = Set.copyOf(ownersByName.values()).size() == 1;
     if (push.getAtomic() && !singleOwner) {
-      requireBorrowedByPrimary(context, ownersByName);
+      requireBorrowed(context, ownersByName);
       return;
     }
     List<Refusal> causes =
@@ -124,13 +129,22 @@ public final class PushHandler {
     throw new RefusedException(refusal.addAllCauses(causes).build());
   }
 
-  /** Only the primary can own any ref. An upload asks for the leases of its reviews itself. */
-  private static void requireBorrowedByPrimary(
-      CommandContext context, Map<String, String> ownersByName) {
+  /**
+   * Prefers the user's site, so that a cut during the push leaves that site's branches with it. An
+   * upload asks for the leases of its reviews itself.
+   */
+  private static void requireBorrowed(CommandContext context, Map<String, String> ownersByName) {
     List<String> foreignNames =
         List.copyOf(
             Maps.filterValues(ownersByName, owner -> !owner.equals(context.site())).keySet());
-    context.requirePrimary(foreignNames.getFirst());
+    if (context.command().hasForwarding()
+        || foreignNames.size() > MAX_REPLICA_LOAN_COUNT
+        || foreignNames.stream()
+            .anyMatch(name ->
+                !RefNames.isBranch(name)
+                    || Protection.findPatternBlockingGrant(context.view(), name).isPresent())) {
+      context.requirePrimary(foreignNames.getFirst());
+    }
     List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
     if (!branches.isEmpty()) {
       throw RefusedException.forRequiredLeases(

@@ -266,7 +266,7 @@ public final class CommandRouter {
   private void acquireScopes(Command command, List<String> scopes) {
     long projectId = command.getProjectId();
     if (!site.topology().isPrimary()) {
-      scopes.forEach(scope -> borrowLease(projectId, scope));
+      site.tasks().runConcurrently(scopes, scope -> borrowLease(projectId, scope));
       return;
     }
     leaseSteps.probePeer(projectId, command.getGrantLease().getSite(), scopes);

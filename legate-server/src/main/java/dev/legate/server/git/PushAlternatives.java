@@ -9,10 +9,10 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -46,20 +46,21 @@ record PushAlternatives(
       return List.of();
     }
     String newBranch = selectSiteBranch(branch, update);
-    List<String> lines =
-        List.of(
-            (isCreation
-                    ? "The name %s cannot be reserved while the link to %s is down."
-                    : "The branch %s cannot be updated while the link to %s is down.")
-                .formatted(branch, refusal.getOwner()),
-            "To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site),
-            INDENT + commands.formatRenameAndPush(branch, newBranch));
-    return isCreation && !view.isProtected(update.getName())
-        ? Stream.concat(
-                lines.stream(),
-                Stream.of("Or repeat your push with -o redirect, which keeps the local name."))
-            .toList()
-        : lines;
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        (isCreation
+                ? "The name %s cannot be reserved while the link to %s is down."
+                : "The branch %s cannot be updated while the link to %s is down.")
+            .formatted(branch, refusal.getOwner()));
+    if (isCreation && !view.isProtected(update.getName())) {
+      lines.add(
+          "The short way: repeat your push with -o redirect to save it as %s."
+              .formatted(newBranch));
+    }
+    lines.add("To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site));
+    // One line, because Git puts "remote:" before each, which would become a part of the paste.
+    lines.add(INDENT + commands.formatRenameAndPush(branch, newBranch));
+    return lines;
   }
 
   /** Returns the same name on each try, unless that name holds other work. */

@@ -2,6 +2,7 @@ package dev.legate.testing.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,26 @@ class ConnectedOwnershipTest {
           .containsEntry("refs/heads/bangalore/work", tipId);
     }
     assertThat(fixture.getReview(number, "").path("owner_site").asText()).isEqualTo("bangalore");
+  }
+
+  @Test
+  void atomicPushOfOrdinaryBranchesRunsAtTheUsersSite() {
+    ProcessResult result =
+        fixture.tryPush(
+            fixture.replica,
+            "--atomic",
+            "main:bangalore/a",
+            "main:frankfurt/b",
+            "main:frankfurt/c");
+
+    assertThat(result.requireSuccess().stderr()).doesNotContain("forwarded");
+    assertThat(
+            fixture
+                .replica
+                .api(fixture.asha)
+                .get(fixture.project.apiPath("/branches"))
+                .findValuesAsText("site"))
+        .containsExactly("bangalore", "frankfurt", "frankfurt", "frankfurt");
   }
 
   @Test
