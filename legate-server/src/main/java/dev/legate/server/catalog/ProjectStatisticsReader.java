@@ -6,7 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.ShardQuery;
 import dev.legate.cluster.SiteCluster;
@@ -87,9 +87,11 @@ public final class ProjectStatisticsReader {
 
   private StatisticsResponse readLocalShard(StatisticsRequest request) {
     StatisticsResponse.Builder response = StatisticsResponse.newBuilder();
-    try (ShardHandle shard = cluster.readShard(request.getShardId())) {
-      for (long projectId : request.getProjectIdsList()) {
-        response.addProjects(readLocal(shard.requireProject(projectId), shard.objects(projectId)));
+    // One barrier serves all projects.
+    cluster.readShard(request.getShardId()).close();
+    for (long projectId : request.getProjectIdsList()) {
+      try (ProjectHandle project = cluster.readStale(projectId)) {
+        response.addProjects(readLocal(project.view(), project.objects()));
       }
     }
     return response.build();

@@ -2,7 +2,7 @@ package dev.legate.server.webhook;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
-import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -98,9 +98,9 @@ final class QueueUpdater {
 
   private Empty applyUpdate(QueueUpdate update) {
     List<Command> commands = new ArrayList<>();
-    try (ShardHandle shard = cluster.readShard(update.getShardId())) {
-      for (long projectId : update.getProjectIdsList()) {
-        DeliveryQueue queue = new DeliveryQueue(shard.requireProject(projectId), update.getHook());
+    for (long projectId : update.getProjectIdsList()) {
+      try (ProjectHandle project = cluster.read(projectId)) {
+        DeliveryQueue queue = new DeliveryQueue(project.view(), update.getHook());
         commands.addAll(
             update.getAction() == QueueUpdate.Action.DELETE
                 ? queue.deleteAll()
