@@ -51,7 +51,43 @@ and starts again at its own site. The commit that applies a record ends its atte
 Two sites in a cut cannot know each other's keys. Hiding one of two acknowledged comments afterwards would invalidate an ID that a
 client holds, and its replies. A key therefore holds for one site.
 
+## What the simulator finds
+
+`RepeatSimulation` sends every push several times over a few refs and commits. It found no violation in 4,000 seeds. It cannot run the
+old mechanisms, which lived outside the state machine, so we planted their faults in the new code:
+
+| Planted fault | Failing seeds of 200 |
+|---|---|
+| An upload adds an earlier revision's commit again | 200 |
+| An answered attempt is never cleared | 192 |
+| A copy of an applied push is evaluated again | 175 |
+| A refusal does not stop the other copies | 151 |
+| A revert does not end the generation | 38 |
+| The callee ignores a cancellation | 1 |
+
 ## The HAProxy example
 
 `HaproxyTest` runs the shipped file. With HAProxy 3.4.0 it answered every request with 503: since 3.3, HAProxy sends the request's `Host` as
 SNI and verifies the node's certificate against that. The example now sets `no-sni-auto`, and passes with 2.6.12 and 3.4.0.
+
+To leave a frozen node, the example must close its connections, but not those of a node that only drains.
+
+| Option | Result |
+|---|---|
+| `on-marked-down shutdown-sessions` on the `/readyz` check | It would end the requests of a draining node. |
+| A short `timeout server` | A large push or a forward is silent for longer. |
+| A TCP relay for each node, which checks `/healthz` | Chosen. The HTTP proxy sees an empty response and repeats the request. It costs a loopback hop. |
+
+A node used to begin its response before it proposed a push, so that no proxy would repeat it. It now does so only for clients whose copies it cannot recognize.
+
+## The forwarded push
+
+These counts come from the code, for stock Git over HTTP. They leave out the batched acknowledgement of the stream.
+
+| | Before | Now |
+|---|---|---|
+| Commits | 5: evaluate, store the attempt, the owner's command, apply its record, end the attempt | 3: evaluate and store, the owner's command, apply and end |
+| Read barriers | 4 | 1, for the advertisement. A node that lags behind its own commit takes one more at each site. |
+
+The first commit makes the attempt durable before it is sent (P6), the second is the write (P1), and the third lets the user read it (P4).
+Two loops remain: `Routing` follows the owner, and `OutgoingCall` resends one call.

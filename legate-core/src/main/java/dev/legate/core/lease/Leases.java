@@ -55,7 +55,7 @@ public final class Leases {
     context.requirePrimary("the lease table");
     requireValidScope(context.view(), scope);
     context.requireSite(site);
-    if (!Scopes.getOwner(context.view(), scope).equals(site)) {
+    if (!ScopeQueries.getOwner(context.view(), scope).equals(site)) {
       requireTransferable(context.view(), scope, site);
       transferLoan(context, scope, site);
     }
@@ -65,7 +65,7 @@ public final class Leases {
   public static void recall(CommandContext context, String scope) {
     context.requirePrimary("the lease table");
     requireValidScope(context.view(), scope);
-    String owner = Scopes.getOwner(context.view(), scope);
+    String owner = ScopeQueries.getOwner(context.view(), scope);
     if (!owner.equals(context.site())) {
       context.emit(
           Change.newBuilder().setLeaseRecalled(Lease.newBuilder().setScope(scope).setSite(owner)));
@@ -75,7 +75,7 @@ public final class Leases {
   /** Lends {@code scope} to the primary, if this site is a replica and owns it. */
   public static void release(CommandContext context, String scope) {
     ProjectView view = context.view();
-    if (!view.isPrimary() && Scopes.getOwner(view, scope).equals(context.site())) {
+    if (!view.isPrimary() && ScopeQueries.getOwner(view, scope).equals(context.site())) {
       requireValidScope(view, scope);
       transferLoan(context, scope, view.state().getPrimary());
     }
@@ -176,7 +176,7 @@ public final class Leases {
   }
 
   private static void transferLoan(CommandContext context, String scope, String site) {
-    Scopes.findBranchReview(context.view(), scope)
+    ScopeQueries.findBranchReview(context.view(), scope)
         .filter(review -> !review.hasLoan())
         .ifPresent(review -> ReviewLoans.startLoan(context, review));
     String homeSite =
@@ -197,7 +197,7 @@ public final class Leases {
           "%s stays at the primary because the pattern %s protects names in it"
               .formatted(scope, blocking.get().pattern()));
     }
-    String owner = Scopes.getOwner(view, scope);
+    String owner = ScopeQueries.getOwner(view, scope);
     if (!owner.equals(view.site())) {
       throw RefusedException.forRequiredLeases(
           List.of(scope), "%s must first be recalled from %s".formatted(scope, owner));
@@ -206,7 +206,7 @@ public final class Leases {
 
   private static void requireIndependentScope(ProjectView view, String scope) {
     requireValidScope(view, scope);
-    if (Scopes.findBranchReview(view, scope).isPresent()) {
+    if (ScopeQueries.findBranchReview(view, scope).isPresent()) {
       throw new RefusedException(
           Code.NOT_FOUND,
           "%s is not a scope; a review with a source branch follows that branch's lease"
@@ -217,7 +217,7 @@ public final class Leases {
   private static void requireValidScope(ProjectView view, String scope) {
     if (Scopes.isReview(scope)) {
       if (view.leases().findRow(scope).isEmpty()
-          && Scopes.findBranchReview(view, scope).isEmpty()) {
+          && ScopeQueries.findBranchReview(view, scope).isEmpty()) {
         throw new RefusedException(Code.NOT_FOUND, "%s names no review".formatted(scope));
       }
     } else if (!Scopes.isBranchScope(scope)

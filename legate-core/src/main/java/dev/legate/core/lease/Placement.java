@@ -46,9 +46,9 @@ public final class Placement {
 
   /** Returns empty if {@code scope} is in place, or a protection rule keeps it at the primary. */
   public static Optional<Move> planMove(ProjectView view, String scope) {
-    String owner = Scopes.getOwner(view, scope);
+    String owner = ScopeQueries.getOwner(view, scope);
     Optional<String> branchOwner =
-        Scopes.findBranchReview(view, scope)
+        ScopeQueries.findBranchReview(view, scope)
             .map(review -> view.leases().getOwner(Reviews.getSourceRef(review)));
     if (branchOwner.isPresent()) {
       return branchOwner
@@ -59,7 +59,7 @@ public final class Placement {
     // A replica can own such a scope if an earlier release read the rule's pattern literally.
     if (Protection.findPatternBlockingGrant(view, scope).isPresent()) {
       return Optional.of(new Move(scope, owner, primary))
-          .filter(_ -> !owner.equals(primary) && !Scopes.isSiteScope(view, scope));
+          .filter(_ -> !owner.equals(primary) && !ScopeQueries.isSiteScope(view, scope));
     }
     Optional<String> homeSite = view.leases().findLoan(scope).map(Lease::getHomeSite);
     return view.leases()

@@ -2,11 +2,7 @@ package dev.legate.core.lease;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.ReviewView;
-import dev.legate.core.review.Reviews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,19 +67,6 @@ public final class Scopes {
         : Optional.empty();
   }
 
-  /** Returns the review that {@code scope} names, if it has a source branch. */
-  static Optional<Review> findBranchReview(ProjectView view, String scope) {
-    return parseReviewNumber(scope)
-        .flatMap(new ReviewView(view)::findReview)
-        .filter(Reviews::followsBranch);
-  }
-
-  /** Returns the owner of any scope, also of a review that follows its source branch's lease. */
-  public static String getOwner(ProjectView view, String scope) {
-    return view.leases()
-        .getOwner(findBranchReview(view, scope).map(Reviews::getScope).orElse(scope));
-  }
-
   public static String ofSite(String site) {
     return RefNames.BRANCH_PREFIX + site;
   }
@@ -98,12 +81,5 @@ public final class Scopes {
 
   public static boolean isBranchScope(String scope) {
     return RefNames.isBranch(scope) || scope.equals(ALL_BRANCHES);
-  }
-
-  public static boolean isSiteScope(ProjectView view, String scope) {
-    return RefNames.isBranch(scope)
-        && view.findSite(RefNames.shortenBranch(scope)).isPresent()
-        // A branch that predates the site keeps its name.
-        && view.refs().find(scope).isEmpty();
   }
 }

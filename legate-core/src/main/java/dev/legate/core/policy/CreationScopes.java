@@ -2,6 +2,7 @@ package dev.legate.core.policy;
 
 import com.google.common.collect.Iterables;
 import dev.legate.core.ProjectView;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CreationHistory;
 import dev.legate.core.proto.PrefixCreators;
@@ -53,7 +54,7 @@ public final class CreationScopes {
   }
 
   private static boolean isGrantable(ProjectView view, String scope, String site) {
-    return !Scopes.isSiteScope(view, scope)
+    return !ScopeQueries.isSiteScope(view, scope)
         && view.findSite(site).filter(member -> !member.getRetired()).isPresent()
         && Protection.findPatternBlockingGrant(view, scope).isEmpty();
   }
@@ -63,7 +64,8 @@ public final class CreationScopes {
     List<String> ancestors = Scopes.listSelfAndAncestors(branch).stream().skip(1).toList();
     List<String> personalScopes = Scopes.listPersonalScopes(login);
     if (ancestors.stream()
-        .anyMatch(scope -> personalScopes.contains(scope) || Scopes.isSiteScope(view, scope))) {
+        .anyMatch(
+            scope -> personalScopes.contains(scope) || ScopeQueries.isSiteScope(view, scope))) {
       return;
     }
     for (String scope : Iterables.filter(ancestors, LEARNED_SCOPE.asMatchPredicate()::test)) {

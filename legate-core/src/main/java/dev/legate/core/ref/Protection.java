@@ -6,6 +6,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
@@ -144,7 +145,7 @@ public final class Protection {
   private static void requireAllMatchesOwned(ProjectView view, BranchPattern pattern) {
     List<String> foreignScopes = listForeignScopes(view, pattern);
     for (String scope : foreignScopes) {
-      if (Scopes.isSiteScope(view, scope)) {
+      if (ScopeQueries.isSiteScope(view, scope)) {
         throw new RefusedException(
             Code.CONFLICT,
             "the pattern %s covers the site scope %s; narrow it, or recall that scope first"
@@ -162,7 +163,7 @@ public final class Protection {
   public static boolean matchesWithin(ProjectView view, BranchPattern pattern, String scope) {
     // The bare name of a site scope is never a branch.
     return pattern.matchesBelow(scope)
-        || (pattern.matches(scope) && !Scopes.isSiteScope(view, scope));
+        || (pattern.matches(scope) && !ScopeQueries.isSiteScope(view, scope));
   }
 
   private static List<ProtectionRule> listOtherRules(ProjectView view, String pattern) {

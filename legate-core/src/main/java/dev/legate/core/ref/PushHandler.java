@@ -6,7 +6,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Handoff;
 import dev.legate.core.lease.Placement;
-import dev.legate.core.lease.Scopes;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
@@ -89,7 +89,7 @@ public final class PushHandler {
     if (name.startsWith(RefNames.RESCUE_PREFIX) && !imported) {
       throw new RefusedException(Code.FORBIDDEN, "rescue refs are read-only");
     }
-    if (Scopes.isSiteScope(view, name)) {
+    if (ScopeQueries.isSiteScope(view, name)) {
       throw new RefusedException(
           Code.FORBIDDEN,
           "the branch name %1$s is reserved for the site; use %1$s/NAME"

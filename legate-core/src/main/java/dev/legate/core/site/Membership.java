@@ -9,6 +9,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
@@ -173,7 +174,7 @@ public final class Membership {
     }
     ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
     String scope = Scopes.ofSite(site);
-    if (Scopes.isSiteScope(view, scope)
+    if (ScopeQueries.isSiteScope(view, scope)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {
       Leases.pin(context, LeasePin.newBuilder().setScope(scope).setSite(site).build());
       if (view.leases().getOwner(scope).equals(context.site())) {

@@ -5,13 +5,11 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Membership;
@@ -46,14 +44,6 @@ public final class SiteRecovery {
   private static final Logger logger = LoggerFactory.getLogger(SiteRecovery.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** The value of the restore marker once the new incarnation is stored. */
-  private static final ByteString ADOPTED = ByteString.copyFromUtf8("adopted");
-
-  private static final ByteString ANNOUNCED = ByteString.copyFromUtf8("announced");
-
-  /** In the restore marker, followed by the operator's count of restores since the backup. */
-  private static final String RESTORE_COUNT_PREFIX = "restores:";
-
   private static final String ABANDONED_PREFIX = "federation/abandoned/";
 
   private final LocalSite site;
@@ -84,18 +74,18 @@ public final class SiteRecovery {
    *     saved. Each took an incarnation, which a site without a peer cannot learn in any other way.
    */
   public void announceRestore(Optional<Integer> restoresSinceBackup) {
-    ByteString marker = findMarker().orElse(ByteString.EMPTY);
-    if (marker.equals(ADOPTED)) {
+    RestoreMarker marker = readMarker();
+    if (marker.getPhase() == RestoreMarker.Phase.ADOPTED) {
       return;
     }
     Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
-    ByteString newMarker =
+    RestoreMarker newMarker =
         restoresSinceBackup
             .map(this::createCountMarker)
-            .orElse(marker.isEmpty() ? ANNOUNCED : marker);
+            .orElse(marker.needsIncarnation() ? marker : RestoreMarker.ANNOUNCED);
     requireIncarnationSource(newMarker, listRequiredPeers());
     if (!newMarker.equals(marker)) {
-      site.writeLocal(CATALOG_ID, replaceMarker(marker, newMarker));
+      site.writeLocal(CATALOG_ID, marker.planReplacement(newMarker));
     }
   }
 
@@ -103,16 +93,15 @@ public final class SiteRecovery {
   void abandonPeer(String peer, Optional<Integer> restoresSinceBackup) {
     announceRestore(restoresSinceBackup);
     requireIncarnationSource(
-        findMarker().orElse(ADOPTED),
-        listRequiredPeers().stream().filter(other -> !other.equals(peer)).toList());
+        readMarker(), listRequiredPeers().stream().filter(other -> !other.equals(peer)).toList());
     site.writeLocal(CATALOG_ID, LocalSite.put(ABANDONED_PREFIX + peer, BoolValue.of(true)));
   }
 
-  private Optional<ByteString> findMarker() {
-    return site.cluster().syncCatalog().local().find(LocalSite.RESTORED_KEY);
+  private RestoreMarker readMarker() {
+    return RestoreMarker.read(site.cluster().syncCatalog());
   }
 
-  private ByteString createCountMarker(int restoresSinceBackup) {
+  private RestoreMarker createCountMarker(int restoresSinceBackup) {
     int maxCount = ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1;
     if (restoresSinceBackup < 0 || restoresSinceBackup > maxCount) {
       throw new RefusedException(
@@ -120,17 +109,11 @@ public final class SiteRecovery {
           "restoresSinceBackup must be from 0 to %d, but is %d"
               .formatted(maxCount, restoresSinceBackup));
     }
-    return ByteString.copyFromUtf8(RESTORE_COUNT_PREFIX + restoresSinceBackup);
+    return RestoreMarker.ofRestoreCount(restoresSinceBackup);
   }
 
-  private static Optional<Integer> findRestoreCount(ByteString marker) {
-    return Optional.of(marker.toStringUtf8())
-        .filter(text -> text.startsWith(RESTORE_COUNT_PREFIX))
-        .map(text -> Integer.valueOf(text.substring(RESTORE_COUNT_PREFIX.length())));
-  }
-
-  private void requireIncarnationSource(ByteString marker, List<String> peers) {
-    if (peers.isEmpty() && !marker.equals(ADOPTED) && findRestoreCount(marker).isEmpty()) {
+  private void requireIncarnationSource(RestoreMarker marker, List<String> peers) {
+    if (peers.isEmpty() && marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
       throw new RefusedException(
           Code.INVALID,
           "no peer can tell %s which review numbers and IDs it has used; pass --restores-since-backup (restoresSinceBackup), the number of earlier restores and recoveries since the backup was taken"
@@ -162,9 +145,7 @@ public final class SiteRecovery {
     if (writable) {
       adoptIncarnation(projectIds);
     }
-    site.writeLocal(
-        CATALOG_ID,
-        LocalMutation.newBuilder().setKey(LocalSite.RESTORED_KEY).setExpectedValue(ADOPTED));
+    site.writeLocal(CATALOG_ID, RestoreMarker.ADOPTED.planDeletion());
     if (writable) {
       logger.info(
           "Recovered {} projects; site {} accepts writes again",
@@ -192,20 +173,13 @@ public final class SiteRecovery {
 
   /** The lost writes may have used numbers and released leases, as those after a backup have. */
   private void announceDataLoss() {
-    ByteString marker = findMarker().orElse(ByteString.EMPTY);
+    RestoreMarker marker = readMarker();
     // A recovery that has taken its incarnation starts again, because it may be past this shard.
-    if (marker.isEmpty() || marker.equals(ADOPTED)) {
-      site.writeLocal(CATALOG_ID, replaceMarker(marker, ANNOUNCED));
+    if (!marker.needsIncarnation()) {
+      site.writeLocal(CATALOG_ID, marker.planReplacement(RestoreMarker.ANNOUNCED));
       site.cluster().syncCatalog();
     }
     site.cluster().dataLossMarker().delete();
-  }
-
-  private static LocalMutation.Builder replaceMarker(ByteString expected, ByteString replacement) {
-    return LocalMutation.newBuilder()
-        .setKey(LocalSite.RESTORED_KEY)
-        .setExpectedValue(expected)
-        .setValue(replacement);
   }
 
   private List<String> listRequiredPeers() {
@@ -217,13 +191,13 @@ public final class SiteRecovery {
   }
 
   private int takeIncarnation(List<String> peers) {
-    ByteString marker = findMarker().orElse(ADOPTED);
+    RestoreMarker marker = readMarker();
     int highest = site.getIncarnation(site.name());
-    if (marker.equals(ADOPTED)) {
+    if (!marker.needsIncarnation()) {
       return highest;
     }
     requireIncarnationSource(marker, peers);
-    highest += findRestoreCount(marker).orElse(0);
+    highest += marker.getRestoreCount();
     for (String peer : peers) {
       highest = Math.max(highest, announceIncarnation(peer, 0));
     }
@@ -231,7 +205,7 @@ public final class SiteRecovery {
     site.writeLocal(
         CATALOG_ID,
         LocalSite.putIncarnation(site.name(), incarnation),
-        replaceMarker(marker, ADOPTED));
+        marker.planReplacement(RestoreMarker.ADOPTED));
     site.cluster().syncCatalog();
     logger.info("Site {} is recovering as incarnation {} from {}", site.name(), incarnation, peers);
     return incarnation;

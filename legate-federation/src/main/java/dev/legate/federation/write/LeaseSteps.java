@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
-import dev.legate.core.lease.Scopes;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
@@ -85,7 +85,8 @@ public final class LeaseSteps {
             view ->
                 scopes.stream()
                     .collect(
-                        groupingBy(scope -> Scopes.getOwner(view, scope), TreeMap::new, toList())));
+                        groupingBy(
+                            scope -> ScopeQueries.getOwner(view, scope), TreeMap::new, toList())));
     scopesByOwner.remove(site.name());
     scopesByOwner.forEach((owner, ownedScopes) -> {
       if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
@@ -150,7 +151,7 @@ public final class LeaseSteps {
           .orElse(view.site());
     }
     Lease lease = command.hasGrantLease() ? command.getGrantLease() : command.getLendLease();
-    return Scopes.getOwner(view, lease.getScope()).equals(view.site())
+    return ScopeQueries.getOwner(view, lease.getScope()).equals(view.site())
         ? lease.getSite()
         : view.site();
   }

@@ -3,6 +3,7 @@ package dev.legate.server.site;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import dev.legate.core.ProjectView;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
@@ -56,7 +57,7 @@ public final class LeaseJson {
     if (row.getScope().isEmpty()) {
       return "no lease covers the name, so it belongs to the primary";
     }
-    if (Scopes.isSiteScope(view, row.getScope())) {
+    if (ScopeQueries.isSiteScope(view, row.getScope())) {
       return "new names under %s/ are reserved for that site"
           .formatted(RefNames.shortenBranch(row.getScope()));
     }
