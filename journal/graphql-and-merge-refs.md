@@ -24,3 +24,10 @@ nodes compute the same ID, and it is stored once. The cost is that wildcards and
 
 GitHub requires the head to contain the target's tip. After a squash or a merge commit, that would send every later review of a
 stack through CI again for the same files. Legate requires the merge result to have the head's tree.
+
+## The merge queue updates the review itself
+
+GitHub's queue tests temporary branches, several at once, and CI must be set up for them. Here such branches would belong to the
+target's owner, with their own statuses, cleanup and recovery. Legate instead adds a revision to the first waiting review, which
+CI already builds, and lets `strict` decide the merge. The queue has no stored state: its order is that of the requests' stamps.
+The cost is throughput, which is one merge for each CI run.

@@ -173,6 +173,10 @@ public final class ReviewStateMachine {
     Reviews.requireOpen(review);
     ReviewLoans.requireNoLoan(review);
     Reviews.requireHead(review, command.getOldHeadId());
+    if (command.hasAutoMerge()) {
+      AutoMerges.requireActive(
+          context, review, command.getAutoMerge().getSite(), command.getAutoMerge().getSequence());
+    }
     if (Reviews.followsBranch(review)) {
       String sourceRef = Reviews.getSourceRef(review);
       if (context.view().isProtected(sourceRef)) {

@@ -272,6 +272,17 @@ public final class ReviewView {
         .toList();
   }
 
+  /** Returns the open reviews to {@code branch} that ever had a request to merge when ready. */
+  public List<Integer> listAutoMergeCandidates(String branch) {
+    return tables.list(ReviewTables.INDEX, ReviewIndex.openByTarget(branch)).stream()
+        .map(Long::intValue)
+        .filter(number ->
+            tables
+                .findFirst(ReviewTables.AUTO_MERGES, Key.of(number), ScanOrder.ASCENDING)
+                .isPresent())
+        .toList();
+  }
+
   public Optional<AutoMerge> findAutoMerge(Review review, String site) {
     return tables
         .find(ReviewTables.AUTO_MERGES, Key.of(review.getNumber()).add(site))

@@ -85,7 +85,9 @@ final class ReviewWriter {
     ReviewLoans.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
     review
-        .setMergeEpoch(review.getMergeEpoch() + 1)
+        .setMergeEpoch(
+            review.getMergeEpoch()
+                + (AutoMerges.isQueueUpdate(context, review.getNumber()) ? 0 : 1))
         .setCurrentRevision(
             revision
                 .setNumber(number)

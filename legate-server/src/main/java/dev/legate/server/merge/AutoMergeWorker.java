@@ -16,6 +16,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.MergeBlocker;
@@ -51,8 +52,12 @@ public final class AutoMergeWorker implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_CONCURRENT_PROJECT_COUNT = 16;
 
+  /** A timeout in a merge queue changes no other input. */
+  private static final Duration REEVALUATION_INTERVAL = Duration.ofMinutes(5);
+
   /** Everything that can make a blocked review ready. */
-  private record Inputs(long logPosition, long catalogVersion, List<String> connectedSites) {}
+  private record Inputs(
+      long logPosition, long catalogVersion, List<String> connectedSites, long intervalIndex) {}
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -125,7 +130,8 @@ public final class AutoMergeWorker implements AutoCloseable {
         new Inputs(
             logPosition,
             catalog.view().getVersion(),
-            federation.sites().stream().filter(federation::isConnected).toList());
+            federation.sites().stream().filter(federation::isConnected).toList(),
+            System.nanoTime() / REEVALUATION_INTERVAL.toNanos());
     if (!inputs.equals(evaluatedInputs.get(projectId))
         && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
         && runningProjectIds.add(projectId)) {
@@ -159,25 +165,34 @@ public final class AutoMergeWorker implements AutoCloseable {
   private void evaluateReview(Project project, int number) {
     try (var _ = job.startTask()) {
       store
-          .read(
-              project.getId(),
-              snapshot ->
-                  snapshot
-                      .reviews()
-                      .findAutoMerge(snapshot.reviews().getReview(number), federation.site()))
+          .read(project.getId(), snapshot -> findRequest(snapshot.reviews(), number))
           .ifPresent(request -> mergeOrCancel(project, number, request));
     }
   }
 
-  /** A review that only a conflict blocks is submitted too, so that its author is told. */
-  private boolean isReady(Project project, int number) {
+  /** An active request covers the current revision, which the merge queue may have added. */
+  private Optional<AutoMerge> findRequest(ReviewView reviews, int number) {
+    Review review = reviews.getReview(number);
+    return reviews
+        .findAutoMerge(review, federation.site())
+        .map(request ->
+            request.toBuilder()
+                .setOptions(
+                    request.getOptions().toBuilder()
+                        .clearExpectedRevision()
+                        .setExpectedHeadId(Reviews.getHeadId(review)))
+                .build());
+  }
+
+  private List<MergeBlocker.Kind> listBlockerKinds(Project project, int number) {
     return store
         .read(
             project.getId(),
             snapshot -> checker.checkMerge(snapshot, project, snapshot.reviews().getReview(number)))
         .blockers()
         .stream()
-        .allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.CONFLICT);
+        .map(MergeBlocker::kind)
+        .toList();
   }
 
   private void mergeOrCancel(Project project, int number, AutoMerge request) {
@@ -188,12 +203,19 @@ public final class AutoMergeWorker implements AutoCloseable {
             .build();
     WriteStamp stamp = request.getStamp();
     try {
-      if (!isReady(project, number)) {
+      List<MergeBlocker.Kind> blockerKinds = listBlockerKinds(project, number);
+      boolean behind = blockerKinds.contains(MergeBlocker.Kind.BEHIND);
+      // A review that only a conflict blocks is submitted too, so that its author is told.
+      if (!behind && !blockerKinds.stream().allMatch(MergeBlocker.Kind.CONFLICT::equals)) {
         return;
       }
       // The target's owner checks the permission, but cannot see this site's suspensions.
       if (suspensions.isSuspended(actor.getUserId())) {
         throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
+      }
+      if (behind) {
+        merges.advanceQueue(project, number, request, actor);
+        return;
       }
       probeTargetOwner(project.getId(), number);
       executeCommand(

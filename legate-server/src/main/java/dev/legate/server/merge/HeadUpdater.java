@@ -1,51 +1,47 @@
 package dev.legate.server.merge;
 
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.AdvanceHead;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.review.Reviews;
-import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.review.ReviewSnapshot;
-import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
 
 /** Adds a revision that includes the current tip of a review's target. */
 final class HeadUpdater {
-  private final ReviewStore store;
   private final ReviewUsers users;
 
-  HeadUpdater(ReviewStore store, ReviewUsers users) {
-    this.store = store;
+  HeadUpdater(ReviewUsers users) {
     this.users = users;
   }
 
+  /** Completes {@code command}, which has an actor and a review number, for {@code executor}. */
   CommandResult updateHead(
       ReviewSnapshot snapshot,
-      ProjectAccess access,
-      int number,
+      Command.Builder command,
       MergeOptions options,
-      String requestId)
+      Function<Command.Builder, CommandResult> executor)
       throws IOException {
-    Optional<CommandResult> earlier = snapshot.project().log().findResult(requestId);
+    Optional<CommandResult> earlier = snapshot.project().log().findResult(command.getRequestId());
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    Review review = snapshot.reviews().getReview(number);
+    Review review = snapshot.reviews().getReview(command.getReview().getNumber());
     Reviews.requireExpectedRevision(review, options);
     ObjectId targetId = requireNewTargetTip(snapshot, review);
-    PersonIdent committer = users.createIdentity(access.principal().id());
+    PersonIdent committer = users.createIdentity(command.getActor().getUserId());
     try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
         MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, targetId)) {
       ObjectId headId =
@@ -53,17 +49,13 @@ final class HeadUpdater {
               ? builder.buildCommits(
                   options.toBuilder().setMethod(MergeMethod.REBASE).build(), committer)
               : builder.mergeTargetIntoHead(committer);
-      AdvanceHead.Builder advance =
-          AdvanceHead.newBuilder()
-              .setOldHeadId(Reviews.getHeadId(review))
-              .setNewHeadId(headId.name())
-              .setNewParentId(Reviews.isSingleCommit(review) ? targetId.name() : "");
-      return store.execute(
-          access,
-          access
-              .newCommand(requestId)
-              .setObjects(quarantine.payload(List.of(headId)))
-              .setReview(ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance)));
+      command
+          .getReviewBuilder()
+          .getAdvanceHeadBuilder()
+          .setOldHeadId(Reviews.getHeadId(review))
+          .setNewHeadId(headId.name())
+          .setNewParentId(Reviews.isSingleCommit(review) ? targetId.name() : "");
+      return executor.apply(command.setObjects(quarantine.payload(List.of(headId))));
     } catch (MergeConflictException e) {
       throw new RefusedException(Code.INVALID, e.toBlocker().message());
     }

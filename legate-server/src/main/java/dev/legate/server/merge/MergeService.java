@@ -7,6 +7,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.MergeOptions;
@@ -45,6 +46,7 @@ public final class MergeService {
   private final MergeChecker checker;
   private final MergeExecutor executor;
   private final VoteQueue voteQueue;
+  private final ReviewUsers users;
   private final HeadUpdater headUpdater;
   private final MeterRegistry meters;
 
@@ -71,7 +73,8 @@ public final class MergeService {
     this.checker = checker;
     this.executor = executor;
     this.voteQueue = voteQueue;
-    this.headUpdater = new HeadUpdater(store, users);
+    this.headUpdater = new HeadUpdater(users);
+    this.users = users;
     this.meters = meters;
   }
 
@@ -169,7 +172,45 @@ public final class MergeService {
     access.require(Permission.WRITE);
     store.read(
         access.projectId(),
-        snapshot -> headUpdater.updateHead(snapshot, access, number, options, requestId));
+        snapshot ->
+            headUpdater.updateHead(
+                snapshot,
+                access
+                    .newCommand(requestId)
+                    .setReview(ReviewCommand.newBuilder().setNumber(number)),
+                options,
+                command -> store.execute(access, command)));
+  }
+
+  /** Updates the review for {@code request}, if it is behind and first in its target's queue. */
+  void advanceQueue(Project project, int number, AutoMerge request, Actor actor) {
+    if (!store.read(
+        project.getId(),
+        snapshot ->
+            new MergeQueue(checker, federation, snapshot, project).needsUpdate(number, request))) {
+      return;
+    }
+    if (!users.hasPermission(project, actor.getUserId(), Permission.WRITE)) {
+      throw new RefusedException(
+          Refusal.Code.FORBIDDEN,
+          actor.getLogin() + " needs write permission to update the review");
+    }
+    Command.Builder update = Command.newBuilder().setProjectId(project.getId()).setActor(actor);
+    update
+        .getReviewBuilder()
+        .setNumber(number)
+        .getAdvanceHeadBuilder()
+        .setAutoMerge(request.getStamp());
+    store.read(
+        project.getId(),
+        snapshot ->
+            headUpdater.updateHead(
+                snapshot,
+                update,
+                MergeOptions.newBuilder()
+                    .setExpectedHeadId(request.getOptions().getExpectedHeadId())
+                    .build(),
+                command -> requireAccepted(federation.execute(command.build()))));
   }
 
   /** Merges the current revision as soon as the rules hold. Works at any site during a cut. */
