@@ -39,5 +39,7 @@ class AuditLogTest {
             "grant.set",
             "project.set");
     assertThat(entries.findValuesAsText("visibility")).containsExactly("internal", "private");
+    // Users of other tests on the shared cluster must not find the review.
+    api.patch(project.apiPath(""), Map.of("visibility", "private"));
   }
 }
