@@ -84,7 +84,7 @@ public record FederationConfig(
         Duration.ofSeconds(3),
         Duration.ofSeconds(20),
         Duration.ofMillis(250),
-        4,
+        10,
         100L << 30,
         new Leases(Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }

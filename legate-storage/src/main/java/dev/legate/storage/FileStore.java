@@ -68,7 +68,7 @@ public final class FileStore {
       return false;
     }
     // The thread that renamed the file may not have synced the directory yet.
-    source.disk().syncParents(path);
+    source.disk().ensureParentsSynced(path);
     return true;
   }
 
@@ -198,7 +198,10 @@ public final class FileStore {
       long position = offset;
       do {
         source.disk().requireReserve();
-        long length = Math.min(Disk.SYNC_INTERVAL_BYTES, size - position);
+        // Aligned, so that a file that arrives in small chunks is synced on the way too.
+        long length =
+            Math.min(
+                Disk.SYNC_INTERVAL_BYTES - position % Disk.SYNC_INTERVAL_BYTES, size - position);
         if (ByteStreams.limit(content, length).transferTo(output) < length) {
           return false;
         }

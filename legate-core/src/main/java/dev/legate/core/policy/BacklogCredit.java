@@ -14,7 +14,11 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
   /** A backlog must drain even if the receiver is slow for a reason of its own. */
   static final long MINIMUM_RATE = 1 << 20;
 
-  static final long INITIAL_RATE = 4 << 20;
+  /** The credit that a slow sender may have without using it. */
+  public static final long MIN_USABLE_RATE = 4 << 20;
+
+  /** Above 1 Gbit/s. The sender's window limits the start, so the credit need not. */
+  static final long INITIAL_RATE = 160 << 20;
 
   private static final double MAX_GROWTH = 0.5;
   private static final double GROWTH_STEP = 0.004;
@@ -42,7 +46,11 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
       return new BacklogCredit(reducedRate, 0);
     }
 
-    long usableRate = Math.max(INITIAL_RATE, (long) (achievedBytesPerSecond * MAX_UNUSED_FACTOR));
+    // Until the first congestion, the rate that was achieved lags behind the growing window.
+    long usableRate =
+        Math.max(
+            bytesPerSecond >= INITIAL_RATE ? INITIAL_RATE : MIN_USABLE_RATE,
+            (long) (achievedBytesPerSecond * MAX_UNUSED_FACTOR));
     return new BacklogCredit(
         Math.min(usableRate, (long) (bytesPerSecond * (1 + growth))),
         Math.min(MAX_GROWTH, growth + GROWTH_STEP));

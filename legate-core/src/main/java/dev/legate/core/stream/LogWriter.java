@@ -46,6 +46,7 @@ public final class LogWriter {
     long position = previous.getPosition() + 1;
     long transferBytes =
         payload.getFilesList().stream().mapToLong(StoredFile::getSize).sum()
+            - payload.getSharedBytes()
             + payload.getSerializedSize()
             + encoded.size();
     LoggedRecord logged =

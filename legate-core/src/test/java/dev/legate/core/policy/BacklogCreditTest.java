@@ -10,12 +10,18 @@ class BacklogCreditTest {
   private static final int WRITES_PER_INTERVAL = 35;
 
   private final CongestionDetector detector = new CongestionDetector();
-  private BacklogCredit credit = BacklogCredit.INITIAL;
+  private BacklogCredit credit = new BacklogCredit(4 << 20, BacklogCredit.INITIAL.growth());
 
   @BeforeEach
   void measureBaseline() {
     detector.addSample(5_000);
     detector.closeInterval(false, true);
+  }
+
+  @Test
+  void keepsInitialCreditUntilFirstCongestion() {
+    assertThat(BacklogCredit.INITIAL.advance(1000, 0)).isEqualTo(BacklogCredit.INITIAL);
+    assertThat(BacklogCredit.INITIAL.advance(LINK_RATE, 1).bytesPerSecond()).isLessThan(LINK_RATE);
   }
 
   @Test

@@ -18,6 +18,9 @@ public final class CreditIssuer {
   /** If every delivery of an interval waits this long, backlog arrives faster than it commits. */
   private static final Duration MAX_STANDING_QUEUE = Duration.ofMillis(100);
 
+  /** Above this, users' requests queue for a processor before their commits become slow. */
+  private static final double MAX_CPU_LOAD = 0.8;
+
   private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
 
@@ -25,9 +28,12 @@ public final class CreditIssuer {
   private Deadline backlogEnd = Deadline.after(Duration.ZERO);
 
   private int congestionLevel;
+  private boolean hasLocalWrites;
+  private boolean processorsBusy;
   private Optional<Duration> shortestBacklogWait = Optional.empty();
 
   public synchronized void recordWriteLatency(Duration latency) {
+    hasLocalWrites = true;
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
   }
 
@@ -35,7 +41,9 @@ public final class CreditIssuer {
     shortestBacklogWait = Optional.of(Comparators.min(wait, shortestBacklogWait.orElse(wait)));
   }
 
-  synchronized void closeInterval(boolean connected, boolean diskBehind) {
+  synchronized void closeInterval(boolean connected, boolean diskBehind, double cpuLoad) {
+    processorsBusy = hasLocalWrites && cpuLoad > MAX_CPU_LOAD;
+    hasLocalWrites = false;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
     if (diskBehind || shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
       congestionLevel++;
@@ -48,10 +56,15 @@ public final class CreditIssuer {
     if (achievedBytesPerSecond > 0) {
       backlogEnd = Deadline.after(BACKLOG_TIMEOUT);
     }
+    BacklogCredit previous = credits.getOrDefault(sender, BacklogCredit.INITIAL);
+    // Other work may keep the processors busy for good, so this signal leaves a usable rate.
+    boolean yieldsProcessors =
+        processorsBusy
+            && Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
+                > 2 * BacklogCredit.MIN_USABLE_RATE;
     BacklogCredit credit =
-        credits
-            .getOrDefault(sender, BacklogCredit.INITIAL)
-            .advance(achievedBytesPerSecond, congestionLevel);
+        previous.advance(
+            achievedBytesPerSecond, Math.max(congestionLevel, yieldsProcessors ? 1 : 0));
     credits.put(sender, credit);
     return credit.bytesPerSecond();
   }

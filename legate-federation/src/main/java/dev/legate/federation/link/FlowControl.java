@@ -1,6 +1,5 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
 import java.time.Duration;
@@ -10,26 +9,17 @@ public final class FlowControl {
   /** The smallest unit in which files travel and resume. */
   public static final int CHUNK_BYTES = 256 << 10;
 
+  public static final long MIN_WINDOW_BYTES = 4L * CHUNK_BYTES;
+
   /** Heartbeats that are this much slower than their minimum show a queue in the link. */
   private static final Duration MAX_LINK_QUEUEING_DELAY = Duration.ofMillis(100);
 
-  private final long minWindowBytes;
-  private final SendWindow window;
+  private final SendWindow window = new SendWindow(MIN_WINDOW_BYTES);
   private final RateMeter backlogRate = new RateMeter();
   private final RateMeter totalRate = new RateMeter();
   private Duration baseRoundTripTime = Duration.ofSeconds(2);
   private volatile boolean linkQueueing;
   private volatile long creditBytesPerSecond;
-
-  FlowControl(FederationConfig config) {
-    // One chunk for each connection, because under packet loss each adds to the rate.
-    minWindowBytes = (long) config.bulkConnections() * CHUNK_BYTES;
-    window = new SendWindow(minWindowBytes);
-  }
-
-  public long minWindowBytes() {
-    return minWindowBytes;
-  }
 
   public Permit acquireLive(Flow flow, long byteCount) {
     Permit permit = window.acquire(flow, byteCount);

@@ -2,6 +2,7 @@ package dev.legate.federation.link;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.sun.management.OperatingSystemMXBean;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
@@ -18,6 +19,7 @@ import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ import java.util.function.ToDoubleFunction;
 public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
+
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final LocalSite site;
   private final CreditIssuer credits;
@@ -66,7 +71,8 @@ public final class Links {
             () ->
                 credits.closeInterval(
                     list().stream().allMatch(PeerLink::isConnected),
-                    site.cluster().isDiskBehind()));
+                    site.cluster().isDiskBehind(),
+                    OPERATING_SYSTEM.getCpuLoad()));
   }
 
   /** Returns the links in the order in which their sites joined. */

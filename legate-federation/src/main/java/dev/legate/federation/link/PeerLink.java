@@ -87,7 +87,7 @@ public final class PeerLink {
                     new NodeIdentity(peer, address.getKey()),
                     HostAndPort.fromString(address.getValue())))
             .toList();
-    this.flowControl = new FlowControl(site.config());
+    this.flowControl = new FlowControl();
     this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
     this.settlingDeadline = firstContactDeadline;
     this.directReplyDeadline = createDirectReplyDeadline();

@@ -1,7 +1,8 @@
 package dev.legate.federation.stream;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
@@ -11,11 +12,13 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
 import dev.legate.storage.FileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.TimeUnit;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 
 /** Appends the chunks of a file in order, although they arrive over several connections. */
 final class FileReceiver {
@@ -24,8 +27,16 @@ final class FileReceiver {
 
   private record FileKey(long projectId, StoredFile file) {}
 
+  /** A chunk that waits for the bytes before {@code offset}. */
+  private record Waiter(long offset, CountDownLatch signal) {}
+
   private final LocalSite site;
-  private final Interner<FileKey> monitors = Interners.newWeakInterner();
+
+  /** Each queue is also the lock of its file. */
+  private final LoadingCache<FileKey, Queue<Waiter>> waitersByFile =
+      Caffeine.newBuilder()
+          .weakValues()
+          .build(_ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::offset)));
 
   FileReceiver(LocalSite site) {
     this.site = site;
@@ -33,32 +44,27 @@ final class FileReceiver {
 
   FileProgress receiveChunk(long projectId, FileChunk chunk) {
     FileStore files = site.getObjects(projectId).files();
-    StoredFile file = chunk.getFile();
     Deadline deadline = Deadline.after(site.config().progressTimeout().dividedBy(2));
-    FileKey monitor = monitors.intern(new FileKey(projectId, file));
-    synchronized (monitor) {
-      try {
-        while (!files.has(file)) {
-          long receivedBytes = files.getReceivedSize(file);
-          if (chunk.getOffset() <= receivedBytes) {
-            monitor.notifyAll();
-            return appendChunk(files, chunk, receivedBytes);
-          }
-          if (deadline.isExpired()) {
-            throw new RefusedException(
-                Code.UNAVAILABLE,
-                "bytes %d to %d of file %s did not arrive"
-                    .formatted(receivedBytes, chunk.getOffset(), file.getSha256()));
-          }
-          TimeUnit.NANOSECONDS.timedWait(monitor, deadline.getRemaining().toNanos());
+    Queue<Waiter> waiters = waitersByFile.get(new FileKey(projectId, chunk.getFile()));
+    Waiter waiter;
+    do {
+      waiter = new Waiter(chunk.getOffset(), new CountDownLatch(1));
+      synchronized (waiters) {
+        FileProgress progress = tryAppend(files, chunk);
+        // Waking all waiters would cost each chunk as much as the whole window.
+        while (!waiters.isEmpty() && waiters.element().offset() <= progress.getReceivedBytes()) {
+          waiters.remove().signal().countDown();
         }
-        return FileProgress.newBuilder().setReceivedBytes(file.getSize()).setComplete(true).build();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      } catch (InterruptedException e) {
-        throw Tasks.propagateInterrupt(e);
+        if (chunk.getOffset() <= progress.getReceivedBytes()) {
+          return progress;
+        }
+        waiters.add(waiter);
       }
-    }
+    } while (Uninterruptibles.awaitUninterruptibly(waiter.signal(), deadline.getRemaining()));
+    throw new RefusedException(
+        Code.UNAVAILABLE,
+        "the bytes before offset %d of file %s did not arrive"
+            .formatted(chunk.getOffset(), chunk.getFile().getSha256()));
   }
 
   /** Returns when {@code file} is complete and durable, like an empty chunk at its end. */
@@ -68,10 +74,21 @@ final class FileReceiver {
             projectId, FileChunk.newBuilder().setFile(file).setOffset(file.getSize()).build());
   }
 
+  private static FileProgress tryAppend(FileStore files, FileChunk chunk) {
+    StoredFile file = chunk.getFile();
+    try {
+      return files.has(file)
+          ? FileProgress.newBuilder().setReceivedBytes(file.getSize()).setComplete(true).build()
+          : appendChunk(files, chunk, files.getReceivedSize(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static FileProgress appendChunk(FileStore files, FileChunk chunk, long receivedBytes)
       throws IOException {
     long endOffset = chunk.getOffset() + chunk.getData().size();
-    if (endOffset < receivedBytes) {
+    if (endOffset < receivedBytes || chunk.getOffset() > receivedBytes) {
       return FileProgress.newBuilder().setReceivedBytes(receivedBytes).build();
     }
     ByteString newData = chunk.getData().substring((int) (receivedBytes - chunk.getOffset()));

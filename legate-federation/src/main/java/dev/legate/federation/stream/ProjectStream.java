@@ -15,9 +15,11 @@ import dev.legate.federation.proto.DeliveryResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,18 +186,19 @@ final class ProjectStream {
   }
 
   private PlannedBatch planTransfers(LogView log, Batch batch) {
-    List<StoredFile> files = new ArrayList<>();
+    Set<StoredFile> named = new LinkedHashSet<>();
     List<Transfer> transfers = new ArrayList<>();
     for (LoggedRecord logged : batch.records()) {
       if (repairs.containsKey(logged.position())
           || !(logged.withoutFiles() || context.wasForwardedByPeer(logged.record()))) {
-        files.addAll(getPayload(log, logged).getFilesList());
+        named.addAll(getPayload(log, logged).getFilesList());
       }
       List<RecordPart> parts = RecordParts.split(logged, context.settings().partBytes());
       if (!parts.isEmpty()) {
         transfers.add(Transfer.ofParts(projectId, parts));
       }
     }
+    List<StoredFile> files = List.copyOf(named);
     boolean live = isLive(batch);
     boolean pipelined = live && transfers.isEmpty() && sumSizes(files) <= MAX_PIPELINED_FILE_BYTES;
     files.forEach(file -> transfers.add(Transfer.ofFile(projectId, file)));

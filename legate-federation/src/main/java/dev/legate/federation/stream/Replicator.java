@@ -36,8 +36,8 @@ public final class Replicator {
   /** Bounds what one half of the backlog can catch up after the other had the credit to itself. */
   private static final long MAX_LEAD_BYTES = 2 << 20;
 
-  /** A larger window uses larger requests, of up to this many times the size of a part. */
-  private static final int MAX_PARTS_PER_REQUEST = 1;
+  /** A larger window uses larger batches, of up to this many times the size of a part. */
+  private static final int MAX_PARTS_PER_REQUEST = 8;
 
   private static final int MIN_REQUESTS_PER_WINDOW = 8;
 
@@ -201,7 +201,7 @@ public final class Replicator {
     boolean wasUrgent = entry.stream.isUrgent();
     Request request =
         afterCompletion(
-            entry.stream.takeRequest(requestBytes),
+            entry.stream.takeRequest(partBytes),
             () -> {
               if (entry.equals(entries.get(entry.projectId))) {
                 changed.add(entry);

@@ -5,6 +5,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.RefusedException;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.RecordParts;
+import dev.legate.federation.link.FlowControl;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
@@ -51,7 +52,7 @@ final class ReplicatorDriver implements Replicator.Environment {
             new Replicator.Settings(
                 link.peer(),
                 RecordParts.PART_BYTES,
-                link.flowControl().minWindowBytes(),
+                FlowControl.MIN_WINDOW_BYTES,
                 site.config().acknowledgementInterval()),
             this,
             progress);

@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -18,6 +19,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
@@ -27,14 +29,21 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.DeliveredRecord;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
+import dev.legate.storage.BlobPacker;
+import dev.legate.storage.ProjectObjects;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +73,7 @@ public final class StreamReceiver {
   private final ProjectWatcher watcher;
   private final BacklogGate backlogGate;
   private final FileReceiver files;
+  private final ChunkCopier copier;
   private final WaitingDeliveries waiting = new WaitingDeliveries();
 
   public StreamReceiver(LocalSite site, ProjectWatcher watcher, BacklogGate backlogGate) {
@@ -71,13 +81,18 @@ public final class StreamReceiver {
     this.watcher = watcher;
     this.backlogGate = backlogGate;
     this.files = new FileReceiver(site);
+    this.copier = new ChunkCopier(site, files);
   }
 
   public void registerMethods(SiteTransport transport) {
     transport.register(
         FileReceiver.SEND_CHUNK,
         Callers.PEERS_AND_RETIRED_SITES,
-        (_, projectId, chunk) -> files.receiveChunk(projectId, chunk));
+        (_, projectId, chunk) -> {
+          FileProgress progress = files.receiveChunk(projectId, chunk);
+          copier.copyChunk(projectId, chunk);
+          return progress;
+        });
     transport.register(
         STORE_PART,
         Callers.PEERS_AND_RETIRED_SITES,
@@ -94,7 +109,10 @@ public final class StreamReceiver {
     try {
       requireSameHistory(sender, projectId, delivery.getSenderApplied());
       delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
-      List<IncomingRecord> records = awaitDependencies(new StreamKey(projectId, sender), delivery);
+      List<IncomingRecord> records =
+          awaitDependencies(
+              new StreamKey(projectId, sender),
+              delivery.getBacklog() ? storeBulkContent(projectId, delivery) : delivery);
       return records.isEmpty()
           ? readResult(projectId).build()
           : applyRecords(sender, projectId, records, delivery.getBacklog());
@@ -135,6 +153,31 @@ public final class StreamReceiver {
       requireAccepted(
           site.cluster().submit(site.newCommand(projectId).setAcknowledge(acknowledge).build()));
     }
+  }
+
+  /** Runs before the wait for predecessors, so that a project's deliveries do this concurrently. */
+  private Delivery storeBulkContent(long projectId, Delivery delivery) {
+    ProjectObjects objects = site.getObjects(projectId);
+    Delivery.Builder packed = delivery.toBuilder();
+    try {
+      List<ObjectPayload> payloads =
+          BlobPacker.packBlobs(
+              objects, Lists.transform(delivery.getRecordsList(), DeliveredRecord::getObjects));
+      Set<StoredFile> named = new LinkedHashSet<>();
+      for (int index = 0; index < payloads.size(); index++) {
+        packed.getRecordsBuilder(index).setObjects(payloads.get(index));
+        named.addAll(payloads.get(index).getFilesList());
+      }
+      for (StoredFile file : named) {
+        if (objects.files().has(file)) {
+          site.cluster()
+              .replicateFiles(projectId, ObjectPayload.newBuilder().addFiles(file).build());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packed.build();
   }
 
   /** Returns the records to apply, which may include those of later deliveries. */

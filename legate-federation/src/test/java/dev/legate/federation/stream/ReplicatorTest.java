@@ -109,6 +109,7 @@ class ReplicatorTest {
     for (int projectId = 1; projectId <= 10; projectId++) {
       link.addFile(projectId, 2_000_000, /* live= */ false);
     }
+    link.replicator.updateLink(4 << 20, /* queueing= */ false);
     link.replicator.expedite(10, Long.MAX_VALUE);
 
     link.runRoundTrips(60, _ -> true);

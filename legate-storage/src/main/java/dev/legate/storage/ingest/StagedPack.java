@@ -52,6 +52,10 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   private static final int HEAP_BYTES_PER_STORED_BASE = 88;
 
+  private interface DeflatedContent {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private final ObjectSource source;
   private final Reservation baseMemory;
   private final Reservation bufferMemory;
@@ -90,13 +94,26 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   /** Appends a whole object. */
   public void append(ObjectId id, int type, long size, InputStream content) throws IOException {
+    appendEntry(id, type, size, output -> PackFormat.deflate(content, output));
+  }
+
+  /** Appends an object that is not a delta, unless the pack has it. */
+  public void append(InlineObject object) throws IOException {
+    ObjectId id = RawIds.decode(object.getId());
+    if (objects.findIndex(id) < 0) {
+      appendEntry(id, object.getType(), object.getInflatedSize(), object.getDeflated()::writeTo);
+    }
+  }
+
+  private void appendEntry(ObjectId id, int type, long size, DeflatedContent content)
+      throws IOException {
     if (data.size() == 0) {
       data.write(PackFormat.encodePackHeader(0));
     }
     long offset = data.size();
     var output = new CheckedOutputStream(data, new CRC32());
     EntryHeader.writeWhole(type, size, output);
-    PackFormat.deflate(content, output);
+    content.writeTo(output);
     var range =
         new StagedObject.EntryRange(offset, data.size(), (int) output.getChecksum().getValue());
     add(new StagedObject(id, type, range, null), size);

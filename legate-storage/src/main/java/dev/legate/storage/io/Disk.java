@@ -2,6 +2,8 @@ package dev.legate.storage.io;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -34,6 +36,7 @@ public final class Disk {
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
 
   private final Path root;
+  private final Cache<Path, Boolean> syncedPaths = Caffeine.newBuilder().maximumSize(4096).build();
   private final Admission admission;
   private final Path temporaryDirectory;
   private final long minimumFreeBytes;
@@ -71,6 +74,7 @@ public final class Disk {
 
   /** Renames a synced file, and syncs the directory entries that lead to {@code target}. */
   public void publish(Path source, Path target) throws IOException {
+    syncedPaths.invalidate(target);
     Files.createDirectories(target.getParent());
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncParents(target);
@@ -82,6 +86,14 @@ public final class Disk {
       try (FileChannel directory = FileChannel.open(entry.getParent())) {
         directory.force(true);
       }
+    }
+    syncedPaths.put(path, true);
+  }
+
+  /** Like {@link #syncParents}, but free for a file that was published or synced recently. */
+  public void ensureParentsSynced(Path path) throws IOException {
+    if (syncedPaths.getIfPresent(path) == null) {
+      syncParents(path);
     }
   }
 

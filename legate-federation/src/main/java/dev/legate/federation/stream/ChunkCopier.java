@@ -1,0 +1,66 @@
+package dev.legate.federation.stream;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.federation.proto.ChunkCopy;
+import dev.legate.federation.proto.FileChunk;
+import dev.legate.federation.proto.FileProgress;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Tasks;
+import java.time.Duration;
+
+/**
+ * Passes the chunks of a large file to the project's other nodes as they arrive, so that copying
+ * inside the site overlaps with the transfer. A node that misses one fetches the rest later.
+ */
+final class ChunkCopier {
+  private static final RpcMethod<ChunkCopy, FileProgress> COPY =
+      RpcMethod.unary(
+          "Federation/CopyChunk",
+          ChunkCopy.getDefaultInstance(),
+          FileProgress.getDefaultInstance());
+
+  /** Smaller files are fetched whole, several at a time. */
+  private static final long MIN_FILE_BYTES = 4 << 20;
+
+  /** The longest that a slow node delays a file. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private record Copy(String node, long projectId, StoredFile file) {}
+
+  private final LocalSite site;
+  private final Cache<Copy, Boolean> failedCopies = Caffeine.newBuilder().maximumSize(1024).build();
+
+  ChunkCopier(LocalSite site, FileReceiver receiver) {
+    this.site = site;
+    site.cluster()
+        .rpcServer()
+        .register(COPY, (_, copy) -> receiver.receiveChunk(copy.getProjectId(), copy.getChunk()));
+  }
+
+  void copyChunk(long projectId, FileChunk chunk) {
+    if (chunk.getFile().getSize() < MIN_FILE_BYTES) {
+      return;
+    }
+    ChunkCopy request = ChunkCopy.newBuilder().setProjectId(projectId).setChunk(chunk).build();
+    site.cluster().locate(projectId).nodes().stream()
+        .filter(node -> !node.equals(site.cluster().nodeName()))
+        .map(node -> new Copy(node, projectId, chunk.getFile()))
+        .filter(copy -> failedCopies.getIfPresent(copy) == null)
+        .map(copy -> site.tasks().runAsync(() -> sendRequest(copy, request)))
+        .toList()
+        .forEach(Tasks::await);
+  }
+
+  private void sendRequest(Copy copy, ChunkCopy request) {
+    try {
+      var _ = site.cluster().getChannel(copy.node(), "chunks").call(COPY, request, TIMEOUT);
+    } catch (RpcException | RefusedException e) {
+      failedCopies.put(copy, true);
+    }
+  }
+}
