@@ -215,6 +215,13 @@ public final class ConsensusNode implements AutoCloseable {
     }
   }
 
+  /** Passes a commit index from a leader's reply to this node's member, if there is one. */
+  void recordCommit(int groupId, long lineage, long term, long index) {
+    findGroup(groupId)
+        .filter(group -> group.lineage() == lineage)
+        .ifPresent(group -> group.endpoint().commitLearner().recordCommit(term, index));
+  }
+
   void removeGroup(int groupId, RatisGroup group) {
     groups.remove(groupId, group);
   }
@@ -233,7 +240,13 @@ public final class ConsensusNode implements AutoCloseable {
             new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId),
             CALL_TIMEOUT,
             () -> false)
-        .thenApply(reply -> Optional.of(PeerReply.parseContent(MemberStatus.parser(), reply)))
+        .thenApply(reply -> {
+          MemberStatus status = PeerReply.parseContent(MemberStatus.parser(), reply);
+          if (status.getLeading()) {
+            recordCommit(groupId, status.getLineage(), status.getTerm(), status.getCommitIndex());
+          }
+          return Optional.of(status);
+        })
         .exceptionallyCompose(failure -> {
           logger.debug("Shard {}: {} reports no status", groupId, node, failure);
           return groups.isEmpty()
@@ -274,14 +287,7 @@ public final class ConsensusNode implements AutoCloseable {
     }
     int groupId = request.groupId();
     return switch (request.operation()) {
-      case GET_STATUS -> {
-        MemberStatus status = getLocalStatus(groupId);
-        // The caller's read is about to wait for this commit index.
-        findGroup(groupId)
-            .ifPresent(
-                group -> group.endpoint().expediteCommit(callerNode, status.getCommitIndex()));
-        yield completedFuture(status.toByteArray());
-      }
+      case GET_STATUS -> completedFuture(getLocalStatus(groupId).toByteArray());
       case PING -> completedFuture(health.getOwnHealth().toByteArray());
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->

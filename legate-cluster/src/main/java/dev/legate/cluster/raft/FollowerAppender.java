@@ -45,12 +45,6 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Logger logger = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int TARGET_REQUEST_BYTES = 1 << 20;
 
-  /**
-   * A new commit index waits this long, and until the next tick, for entries to travel with, unless
-   * a read needs it.
-   */
-  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
-
   /** Entries further behind the end of the log may have left its cache. */
   private static final int MAX_CACHED_LAG_ENTRIES = 64;
 
@@ -70,9 +64,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private volatile Deadline nextRetry = Deadline.after(Duration.ZERO);
   private volatile Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
-  private final AtomicLong awaitedCommitIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
   private volatile long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
-  private volatile Deadline nextCommitNotice = Deadline.after(Duration.ZERO);
   private boolean reachable = true;
 
   /** False while the follower's position is a guess, when requests carry no entries. */
@@ -135,13 +127,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   void sendHeartbeatIfDue() {
-    if (getNextRequestTime().isExpired()) {
-      notifyLogAppender();
-    }
-  }
-
-  void expediteCommit(long commitIndex) {
-    if (awaitedCommitIndex.accumulateAndGet(commitIndex, Math::max) > sentCommitIndex) {
+    if (isHeartbeatDue()) {
       notifyLogAppender();
     }
   }
@@ -170,15 +156,14 @@ final class FollowerAppender extends LogAppenderBase {
 
   private boolean isRequestDue() {
     return !positionKnown
-        || hasAppendEntries()
-        || sentCommitIndex < awaitedCommitIndex.get()
-        || getNextRequestTime().isExpired();
+        || hasAppendEntries() || isHeartbeatDue();
   }
 
-  private Deadline getNextRequestTime() {
-    return sentCommitIndex < getRaftLog().getLastCommittedIndex()
-        ? nextCommitNotice
-        : nextHeartbeat;
+  private boolean isHeartbeatDue() {
+    // Nodes read their copy of the catalog without asking the leader for the commit index.
+    return nextHeartbeat.isExpired()
+        || (groupId == SiteCluster.METADATA_SHARD_ID
+            && sentCommitIndex < getRaftLog().getLastCommittedIndex());
   }
 
   private void sendIfDue(boolean mayReadDisk) {
@@ -314,10 +299,6 @@ final class FollowerAppender extends LogAppenderBase {
 
   private CompletableFuture<byte[]> callFollower(Operation operation, byte[] content) {
     nextHeartbeat = Deadline.after(heartbeatInterval);
-    // Nodes read their copy of the catalog without asking the leader.
-    nextCommitNotice =
-        Deadline.after(
-            groupId == SiteCluster.METADATA_SHARD_ID ? Duration.ZERO : COMMIT_NOTICE_DELAY);
     return consensus
         .router()
         .startCall(

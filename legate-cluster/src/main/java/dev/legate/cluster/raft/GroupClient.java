@@ -182,7 +182,13 @@ public final class GroupClient {
     return consensus
         .router()
         .startCall(leader, request, timeout, () -> isReplaced(leader))
-        .thenApply(reply -> PeerReply.parseContent(ProposalReply.parser(), reply))
+        .thenApply(encoded -> {
+          ProposalReply reply = PeerReply.parseContent(ProposalReply.parser(), encoded);
+          if (reply.getOutcome() == ProposalReply.Outcome.COMMITTED) {
+            consensus.recordCommit(groupId, reply.getLineage(), reply.getTerm(), reply.getIndex());
+          }
+          return reply;
+        })
         .exceptionally(failure -> {
           logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, failure);
           return failure.getCause() instanceof PeerClient.NotSentException

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +50,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
   private final RatisStateMachine stateMachine;
   private final ExclusionLog exclusionLog;
   private final LeaderContact leaderContact;
+  private final CommitLearner commitLearner = new CommitLearner(this::advanceCommitIndex);
+  private final RetainedSignal applierSignal = new RetainedSignal();
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Semaphore appendPermit = new Semaphore(1);
   private volatile boolean draining;
@@ -134,12 +137,13 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     return draining;
   }
 
-  void expediteCommit(String follower, long commitIndex) {
-    for (FollowerAppender appender : appenders) {
-      if (appender.getFollowerName().equals(follower)) {
-        appender.expediteCommit(commitIndex);
-      }
-    }
+  CommitLearner commitLearner() {
+    return commitLearner;
+  }
+
+  /** Returns the signal on which the thread that applies entries must wait. */
+  RetainedSignal applierSignal() {
+    return applierSignal;
   }
 
   void sendDueHeartbeats() {
@@ -236,10 +240,20 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      commitLearner.recordAcknowledgement(request.getLeaderTerm(), lastIndex);
     }
     leaderContact.recordReply(
         request.getServerRequest().getRequestorId().toStringUtf8(), request.getLeaderTerm());
     return reply.toByteArray();
+  }
+
+  private void advanceCommitIndex(long index) {
+    RaftServer.Division division = stateMachine.getDivision();
+    RaftLog log = division.getRaftLog();
+    if (index > log.getLastCommittedIndex()
+        && log.updateCommitIndex(index, division.getInfo().getCurrentTerm(), /* isLeader= */ false)) {
+      applierSignal.signal();
+    }
   }
 
   @CanIgnoreReturnValue

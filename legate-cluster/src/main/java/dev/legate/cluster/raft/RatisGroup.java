@@ -119,7 +119,7 @@ final class RatisGroup implements ConsensusGroup {
       throw new IOException("Cannot open the Raft log in " + directory.root(), e);
     }
     division = stateMachine.getDivision();
-    RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()));
+    RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()), endpoint.applierSignal());
     Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
     stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
     exclusionProposer =
@@ -330,6 +330,9 @@ final class RatisGroup implements ConsensusGroup {
         ? UNKNOWN
         : ProposalReply.newBuilder()
             .setOutcome(ProposalReply.Outcome.COMMITTED)
+.setIndex(reply.getLogIndex())
+.setTerm(division.getInfo().getCurrentTerm())
+.setLineage(lineage)
             .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
             .build();
   }

@@ -22,7 +22,7 @@ import org.apache.ratis.util.JvmPauseMonitor;
 final class RatisPatches {
   private RatisPatches() {}
 
-  static void patchMember(RaftServer.Division division, DivisionProperties timeouts) {
+  static void patchMember(RaftServer.Division division, DivisionProperties timeouts, RetainedSignal applierSignal) {
     replaceField(division, "divisionProperties", DivisionProperties.class, _ -> timeouts);
     // A follower then completes an append on the thread that flushed it.
     replaceField(
@@ -42,7 +42,7 @@ final class RatisPatches {
         readField(state, "stateMachineUpdater", Supplier.class).get(),
         "awaitForSignal",
         AwaitForSignal.class,
-        _ -> new RetainedSignal());
+        _ -> applierSignal);
   }
 
   private static <T> T readField(Object owner, String name, Class<T> type) {
