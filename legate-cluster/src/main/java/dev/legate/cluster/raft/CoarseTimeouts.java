@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import java.time.Duration;
@@ -22,7 +23,8 @@ final class CoarseTimeouts implements AutoCloseable {
 
   private final Queue<Timeout<?>> timeouts = new ConcurrentLinkedQueue<>();
   private final PeriodicTask task =
-      new PeriodicTask("raft-timeouts", CHECK_INTERVAL, this::expireTimeouts);
+      new PeriodicTask("raft-timeouts", CHECK_INTERVAL, this::runCheck);
+  private final RetainedSignal signal = new RetainedSignal();
   private volatile boolean closed;
 
   void start() {
@@ -34,6 +36,7 @@ final class CoarseTimeouts implements AutoCloseable {
       CompletableFuture<T> future, Deadline deadline, T fallback) {
     if (!future.isDone()) {
       timeouts.add(new Timeout<>(future, deadline, fallback));
+      signal.signal();
       if (closed) {
         expireTimeouts();
       }
@@ -46,6 +49,13 @@ final class CoarseTimeouts implements AutoCloseable {
     closed = true;
     task.close();
     expireTimeouts();
+  }
+
+  private void runCheck() throws InterruptedException {
+    expireTimeouts();
+    while (timeouts.isEmpty()) {
+      signal.await(1, MINUTES);
+    }
   }
 
   private void expireTimeouts() {

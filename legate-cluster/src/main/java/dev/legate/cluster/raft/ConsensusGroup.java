@@ -46,6 +46,12 @@ public interface ConsensusGroup extends AutoCloseable {
   /** Returns why this member has stopped working. It must then be closed and opened again. */
   Optional<Throwable> findFailure();
 
+  /**
+   * Waits until this member fails, needs a snapshot, or has another role than {@code leading} says,
+   * but no longer than {@code timeout}. It may return early.
+   */
+  void awaitChange(boolean leading, Duration timeout) throws InterruptedException;
+
   @Override
   void close();
 }

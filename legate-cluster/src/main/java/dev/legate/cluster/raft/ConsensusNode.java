@@ -40,7 +40,6 @@ public final class ConsensusNode implements AutoCloseable {
    */
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
 
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   /** The site refuses a node until it is added, and many such nodes could otherwise overload it. */
   private static final Duration JOIN_RETRY_DELAY = Duration.ofSeconds(1);
@@ -56,7 +55,7 @@ public final class ConsensusNode implements AutoCloseable {
   private final PeerServer server;
   private final CoarseTimeouts timeouts = new CoarseTimeouts();
   private final ElectionTimeout electionTimeout;
-  private final PeriodicTask ticker = new PeriodicTask("raft-ticker", TICK_INTERVAL, this::runTick);
+  private final HeartbeatTicker ticker;
   private final DiskGenerations generations;
   private final PeriodicTask generationTask =
       new PeriodicTask("raft-generations", GENERATION_INTERVAL, this::exchangeGenerations);
@@ -67,8 +66,6 @@ public final class ConsensusNode implements AutoCloseable {
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
   private volatile boolean starting = true;
-  private Deadline nextTick = Deadline.after(Duration.ZERO);
-  private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
   public ConsensusNode(NodeSettings settings, ClusterConfig config, PeerDirectory peers)
       throws IOException {
@@ -86,6 +83,7 @@ public final class ConsensusNode implements AutoCloseable {
             peers::listNodes,
             this::sendPing);
     router = new PeerRouter(client, health);
+    ticker = new HeartbeatTicker(groups.values(), electionTimeout, router);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -262,16 +260,6 @@ public final class ConsensusNode implements AutoCloseable {
         .thenApply(reply -> PeerReply.parseContent(NodeHealth.parser(), reply));
   }
 
-  private void runTick() {
-    electionTimeout.recordDelay(System.nanoTime() - nextTick.nanoTime());
-    if (nextWindowAdvance.isExpired()) {
-      nextWindowAdvance = Deadline.after(Duration.ofSeconds(1));
-      electionTimeout.advanceWindow();
-    }
-    groups.values().forEach(group -> group.endpoint().sendDueHeartbeats());
-    nextTick = Deadline.after(TICK_INTERVAL);
-  }
-
   private void exchangeGenerations() throws IOException {
     if (!groups.isEmpty()) {
       groups.values().forEach(RatisGroup::requestGenerations);
@@ -289,6 +277,7 @@ public final class ConsensusNode implements AutoCloseable {
     return switch (request.operation()) {
       case GET_STATUS -> completedFuture(getLocalStatus(groupId).toByteArray());
       case PING -> completedFuture(health.getOwnHealth().toByteArray());
+      case HEARTBEATS -> HeartbeatBatch.answerRequests(callerNode, request.content(), this::handleRequest);
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->
           getGroup(groupId)

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -100,7 +101,7 @@ final class FollowerAppender extends LogAppenderBase {
       busy.set(false);
       while (isRunning() && !Thread.currentThread().isInterrupted()) {
         sendIfDue(/* mayReadDisk= */ true);
-        signal.await(heartbeatInterval.multipliedBy(2).toNanos(), NANOSECONDS);
+        signal.await(1, SECONDS);
       }
     } finally {
       runningAppenders.remove(this);
@@ -126,9 +127,18 @@ final class FollowerAppender extends LogAppenderBase {
     return followerName;
   }
 
-  void sendHeartbeatIfDue() {
-    if (isHeartbeatDue()) {
-      notifyLogAppender();
+  /** Returns whether the appender is idle, and must send a request by {@code horizon}. */
+  boolean isHeartbeatDue(Deadline horizon) {
+    return !busy.get()
+        && (nextHeartbeat.compareTo(horizon) <= 0 || isCommitNoticeDue())
+        && nextRetry.isExpired();
+  }
+
+  void addHeartbeat(HeartbeatBatch batch) {
+    // Entries and retries go alone, because their replies can wait for the follower's disk.
+    notifyLogAppender();
+    if (positionKnown && isRunning() && busy.compareAndSet(false, true)) {
+      var _ = startRequest(batch).whenComplete((_, failure) -> finishRequest(failure));
     }
   }
 
@@ -156,14 +166,13 @@ final class FollowerAppender extends LogAppenderBase {
 
   private boolean isRequestDue() {
     return !positionKnown
-        || hasAppendEntries() || isHeartbeatDue();
+        || hasAppendEntries() || isCommitNoticeDue();
   }
 
-  private boolean isHeartbeatDue() {
-    // Nodes read their copy of the catalog without asking the leader for the commit index.
-    return nextHeartbeat.isExpired()
-        || (groupId == SiteCluster.METADATA_SHARD_ID
-            && sentCommitIndex < getRaftLog().getLastCommittedIndex());
+  /** Nodes read their copy of the catalog without asking the leader for the commit index. */
+  private boolean isCommitNoticeDue() {
+    return groupId == SiteCluster.METADATA_SHARD_ID
+        && sentCommitIndex < getRaftLog().getLastCommittedIndex();
   }
 
   private void sendIfDue(boolean mayReadDisk) {
@@ -181,20 +190,22 @@ final class FollowerAppender extends LogAppenderBase {
       return;
     }
     if (busy.compareAndSet(false, true)) {
-      var _ = startRequest().whenComplete((_, failure) -> finishRequest(failure));
+      var _ = startRequest(/* batch= */ null).whenComplete((_, failure) -> finishRequest(failure));
     }
   }
 
-  private CompletableFuture<?> startRequest() {
+  /** A request in a {@code batch} carries no entries. */
+  private CompletableFuture<?> startRequest(@Nullable HeartbeatBatch batch) {
+    nextHeartbeat = Deadline.after(heartbeatInterval);
     try {
       long nextIndex = getFollower().getNextIndex();
       TermIndex previous = getPrevious(nextIndex);
       if (nextIndex >= getRaftLog().getStartIndex() && (previous != null || nextIndex == 0)) {
-        return sendEntries(nextIndex, previous);
+        return sendEntries(nextIndex, previous, batch);
       }
       forgetPosition();
       nextRetry = Deadline.after(heartbeatInterval);
-      return callFollower(Operation.REQUIRE_SNAPSHOT, Int64Value.of(nextIndex).toByteArray());
+      return callFollower(new PeerRequest(Operation.REQUIRE_SNAPSHOT, groupId, Int64Value.of(nextIndex).toByteString()));
     } catch (RaftLogIOException e) {
       getServer().getStateMachine().event().notifyLogFailed(e, null);
       return CompletableFuture.failedFuture(e);
@@ -223,9 +234,9 @@ final class FollowerAppender extends LogAppenderBase {
     notifyLogAppender();
   }
 
-  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous)
+  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous, @Nullable HeartbeatBatch batch)
       throws IOException {
-    List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
+    List<LogEntryProto> entries = positionKnown && batch == null ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
     AppendEntriesRequestProto request =
@@ -240,7 +251,8 @@ final class FollowerAppender extends LogAppenderBase {
     // The log is truncated only after a step-down, so the entries were read in the request's term.
     // Taking Ratis's monitor instead would deadlock with a step-down, which waits for this thread.
     checkState(isRunning(), "the leader has stepped down");
-    return callFollower(Operation.APPEND_ENTRIES, request.toByteArray())
+    var frame = new PeerRequest(Operation.APPEND_ENTRIES, groupId, request.toByteArray());
+    return (batch == null ? callFollower(frame) : batch.addRequest(frame))
         .thenAccept(reply -> {
           try {
             processReply(AppendEntriesReplyProto.parseFrom(reply), lastIndex, commitIndex);
@@ -297,13 +309,12 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setNextIndex(getRaftLog().getNextIndex());
   }
 
-  private CompletableFuture<byte[]> callFollower(Operation operation, byte[] content) {
-    nextHeartbeat = Deadline.after(heartbeatInterval);
+  private CompletableFuture<byte[]> callFollower(PeerRequest request) {
     return consensus
         .router()
         .startCall(
             followerName,
-            new PeerRequest(operation, groupId, content),
+            request,
             ConsensusNode.CALL_TIMEOUT,
             () -> !isRunning());
   }

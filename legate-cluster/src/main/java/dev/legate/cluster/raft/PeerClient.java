@@ -151,7 +151,7 @@ final class PeerClient implements AutoCloseable {
           failCall(
               call,
               new IOException(
-                  call.pool().node + " answered: " + new String(reply.content(), UTF_8)));
+                  call.pool().node + " answered: " + reply.getFailureMessage()));
         }
       }
     } catch (IOException e) {

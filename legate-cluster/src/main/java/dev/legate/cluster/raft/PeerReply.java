@@ -29,6 +29,10 @@ record PeerReply(boolean succeeded, byte[] content) {
     }
   }
 
+  String getFailureMessage() {
+    return new String(content, UTF_8);
+  }
+
   void writeTo(DataOutputStream output) throws IOException {
     output.writeBoolean(succeeded);
     output.writeInt(content.length);

@@ -146,8 +146,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     return applierSignal;
   }
 
-  void sendDueHeartbeats() {
-    appenders.forEach(FollowerAppender::sendHeartbeatIfDue);
+  Set<FollowerAppender> appenders() {
+    return appenders;
   }
 
   void probeSlowFollowers() {

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -78,6 +79,8 @@ final class RatisGroup implements ConsensusGroup {
   private final StallDetector stallDetector;
   private final ExclusionLog exclusionLog;
   private final ExclusionProposer exclusionProposer;
+  private final RetainedSignal changeSignal = new RetainedSignal();
+  private volatile boolean presumedLeading;
   private boolean recoveryRecorded;
 
   RatisGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
@@ -145,6 +148,20 @@ final class RatisGroup implements ConsensusGroup {
 
   boolean isRecovered() {
     return guard.isRecovered();
+  }
+
+  /** Ends {@link #awaitChange} if its condition holds. */
+  void signalIfChanged() {
+    boolean leading = division.getInfo().isLeaderReady() && guard.isRecovered();
+    if (leading != presumedLeading || endpoint.isSnapshotRequired() || findFailure().isPresent()) {
+      changeSignal.signal();
+    }
+  }
+
+  @Override
+  public void awaitChange(boolean leading, Duration timeout) throws InterruptedException {
+    presumedLeading = leading;
+    changeSignal.await(timeout.toNanos(), NANOSECONDS);
   }
 
   /** Asks the other members for their generations, without waiting for the answers. */

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class Replica implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
+  private static final Duration IDLE_SUPERVISION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_SERVING_LAG = Duration.ofSeconds(1);
   private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
@@ -155,7 +156,7 @@ final class Replica implements AutoCloseable {
       if (current != null) {
         superviseGroup(current);
         reopenDelay = caughtUp ? Duration.ZERO : reopenDelay;
-        Thread.sleep(SUPERVISION_INTERVAL);
+        current.awaitChange(leading, caughtUp ? IDLE_SUPERVISION_INTERVAL : SUPERVISION_INTERVAL);
       } else if (directory.exists()) {
         Thread.sleep(reopenDelay);
         reopenDelay =
