@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.ProjectView;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -41,8 +42,18 @@ final class HookStore {
 
   /** Returns the active hooks that observe {@code project}, from this node's copy. */
   List<Webhook> listObservers(Project project) {
+    return listObservers(catalog.settings(), project);
+  }
+
+  /** Never waits for another node, so the thread that applies records can call it. */
+  boolean mayHaveObservers(long projectId) {
+    ProjectView copy = cluster.staleCatalog();
+    return new CatalogView(copy).findProject(projectId).map(project -> !listObservers(new SiteSettings(copy), project).isEmpty()).orElse(true);
+  }
+
+  private static List<Webhook> listObservers(SiteSettings settings, Project project) {
     return Stream.of(project.getId(), project.getOwnerId())
-        .flatMap(targetId -> readHooks(catalog.settings(), KEY_PREFIX + targetId + "/").stream())
+        .flatMap(targetId -> readHooks(settings, KEY_PREFIX + targetId + "/").stream())
         .filter(Webhook::getActive)
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.legate.storage.db;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -52,6 +53,7 @@ public final class Database implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final DatabaseView latest;
   private final ReadCache readCache;
+  private final EmptyRangeCache emptyRanges;
   private final LongAdder scannedEntries = new LongAdder();
 
   /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
@@ -89,7 +91,9 @@ public final class Database implements AutoCloseable {
     }
     writeOptions = new WriteOptions();
     latest = new DatabaseView(this, new ReadOptions(), ReadCache.LATEST);
-    readCache = new ReadCache(READ_CACHE_SLOT_COUNT, () -> call(rocks::getLatestSequenceNumber));
+    LongSupplier latestSequence = () -> call(rocks::getLatestSequenceNumber);
+    readCache = new ReadCache(READ_CACHE_SLOT_COUNT, latestSequence);
+    emptyRanges = new EmptyRangeCache(latestSequence);
     if (Files.exists(corruptionMarker)) {
       close();
       throw new CorruptDataException(
@@ -237,6 +241,11 @@ public final class Database implements AutoCloseable {
 
   ReadCache readCache() {
     return readCache;
+  }
+
+  /** Covers the family {@code STATE}. */
+  EmptyRangeCache emptyRanges() {
+    return emptyRanges;
   }
 
   boolean isClosed() {

@@ -1,5 +1,9 @@
 package dev.legate.storage.db;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Ints;
+import java.util.HashSet;
+import java.util.Set;
 import dev.legate.core.kv.KeyValueWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +14,7 @@ public final class DatabaseBatch implements AutoCloseable {
   private final Database database;
   private final WriteBatch batch = new WriteBatch();
   private final List<ReadCache.Row> rows = new ArrayList<>();
+  private final Set<Integer> versionIndexes = new HashSet<>();
   private boolean deletesRange;
 
   DatabaseBatch(Database database) {
@@ -22,14 +27,14 @@ public final class DatabaseBatch implements AutoCloseable {
       public void put(byte[] key, byte[] value) {
         byte[] encodedKey = keyspace.encodeKey(key);
         database.run(() -> batch.put(database.getFamily(keyspace), encodedKey, value));
-        rows.add(new ReadCache.Row(keyspace.family(), encodedKey, value));
+        addRow(keyspace, encodedKey, value);
       }
 
       @Override
       public void delete(byte[] key) {
         byte[] encodedKey = keyspace.encodeKey(key);
         database.run(() -> batch.delete(database.getFamily(keyspace), encodedKey));
-        rows.add(new ReadCache.Row(keyspace.family(), encodedKey, null));
+        addRow(keyspace, encodedKey, null);
       }
     };
   }
@@ -49,17 +54,25 @@ public final class DatabaseBatch implements AutoCloseable {
   public void write() {
     Runnable write = () -> database.writeBatch(batch);
     if (deletesRange) {
-      database.readCache().writeAndClear(write);
+      database.readCache().writeAndClear(() -> database.emptyRanges().writeAndClear(write));
     } else {
-      database.readCache().writeThrough(rows, write);
+      database.readCache().writeThrough(rows, () -> database.emptyRanges().writeTables(Ints.toArray(versionIndexes), write));
     }
     deletesRange = false;
     rows.clear();
+    versionIndexes.clear();
     batch.clear();
   }
 
   @Override
   public void close() {
     batch.close();
+  }
+
+  private void addRow(Keyspace keyspace, byte[] encodedKey, byte @Nullable [] value) {
+    rows.add(new ReadCache.Row(keyspace.family(), encodedKey, value));
+    if (keyspace.family() == Keyspace.Family.STATE) {
+      versionIndexes.add(EmptyRangeCache.computeVersionIndex(encodedKey));
+    }
   }
 }

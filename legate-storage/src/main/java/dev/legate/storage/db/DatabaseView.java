@@ -1,5 +1,6 @@
 package dev.legate.storage.db;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.legate.storage.db.DatabaseOptions.TABLE_PREFIX_BYTES;
 
@@ -66,12 +67,23 @@ public sealed class DatabaseView permits DatabaseSnapshot {
       byte[] end,
       ScanOrder order,
       BiPredicate<byte[], byte[]> visitor) {
-    database.run(() -> {
+    ReadOptions openOptions = requireOpen();
+    BooleanSupplier scan = () -> iterateRange(openOptions, keyspace, start, end, order, visitor);
+    if (keyspace.family() == Keyspace.Family.STATE && isInOneTable(start, end)) {
+      database.emptyRanges().scanUnlessEmpty(start, end, sequence, scan);
+    } else {
+      var _ = scan.getAsBoolean();
+    }
+  }
+
+  /** Returns whether the range is empty. */
+  private boolean iterateRange(ReadOptions openOptions, Keyspace keyspace, byte[] start, byte[] end, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+    return database.call(() -> {
       // Native bounds keep the iterator from stepping over deleted keys outside the range.
       try (var lowerBound = new Slice(start);
           var upperBound = new Slice(end);
           ReadOptions bounded =
-              new ReadOptions(requireOpen())
+              new ReadOptions(openOptions)
                   .setTotalOrderSeek(order == ScanOrder.DESCENDING || !isInOneTable(start, end))
                   .setIterateLowerBound(lowerBound)
                   .setIterateUpperBound(upperBound);
@@ -81,12 +93,14 @@ public sealed class DatabaseView permits DatabaseSnapshot {
         Runnable seek = ascending ? iterator::seekToFirst : iterator::seekToLast;
         Runnable advance = ascending ? iterator::next : iterator::prev;
         seek.run();
+boolean isEmpty = !iterator.isValid();
         while (iterator.isValid()
             && visitor.test(Keyspace.decodeKey(iterator.key()), iterator.value())) {
           database.scannedEntries().increment();
           advance.run();
         }
         iterator.status();
+return isEmpty;
       }
     });
   }

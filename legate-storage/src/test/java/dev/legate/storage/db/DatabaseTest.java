@@ -1,5 +1,7 @@
 package dev.legate.storage.db;
 
+import com.google.common.primitives.Bytes;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +63,13 @@ class DatabaseTest {
   }
 
   @Test
+  void repeatedScansSeeExactlyTheirSnapshotDuringConcurrentWrites() throws IOException {
+    try (Database database = openDatabase()) {
+      IntStream.range(0, 3).parallel().forEach(writer -> toggleAndScanKey(database, (byte) writer));
+    }
+  }
+
+  @Test
   void verificationFindsDamageInLargeValue() throws IOException {
     try (Database database = openDatabase();
         DatabaseBatch batch = database.newBatch()) {
@@ -112,6 +121,28 @@ class DatabaseTest {
       for (int index = 10; index < LARGE_VALUE_COUNT; index += 15) {
         assertThat(database.latest().get(KEYSPACE, encodeScatteredKey(index)))
             .hasSize(LARGE_VALUE_BYTES);
+      }
+    }
+  }
+
+  /** All writers use one table, each its own range. */
+  private static void toggleAndScanKey(Database database, byte writer) {
+    byte[] key = Bytes.concat(new byte[Long.BYTES + 1], new byte[] {writer});
+    byte[] end = Bytes.concat(key, new byte[] {1});
+    for (int round = 0; round < 3000; round++) {
+      int expectedCount = 1 - round % 2;
+      try (DatabaseSnapshot before = database.openSnapshot();
+          DatabaseBatch batch = database.newBatch()) {
+        if (expectedCount == 1) {
+          batch.newWriter(KEYSPACE).put(key, key);
+        } else {
+          batch.newWriter(KEYSPACE).delete(key);
+        }
+        batch.write();
+        for (ScanOrder order : ScanOrder.values()) {
+          assertThat(listKeys(before.newReader(KEYSPACE), key, end, order)).hasSize(1 - expectedCount);
+          assertThat(listKeys(database.latest().newReader(KEYSPACE), key, end, order)).hasSize(expectedCount);
+        }
       }
     }
   }
