@@ -44,6 +44,11 @@ final class FetchRequest {
     return valuesByKey.containsKey(key);
   }
 
+  /** Any other response depends only on the request's object IDs and on the annotated tags. */
+  boolean dependsOnPresentState() {
+    return hasArgument("deepen-not") || hasArgument("deepen-relative") || hasArgument("wait-for-done");
+  }
+
   List<String> listValues(String key) {
     return valuesByKey.get(key);
   }

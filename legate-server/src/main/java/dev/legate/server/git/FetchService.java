@@ -1,5 +1,7 @@
 package dev.legate.server.git;
 
+import dev.legate.storage.pack.RawIds;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.legate.cluster.ProjectHandle;
@@ -125,12 +127,15 @@ public final class FetchService {
 
   private void serveV2(ProjectAccess access, FetchCommand command, OutputStream output)
       throws IOException {
+    if (command.name().equals("fetch") && tryFetchLocally(access, command, output)) {
+      return;
+    }
     try (ProjectHandle project = cluster.read(access.projectId())) {
       switch (command.name()) {
         case "ls-refs" ->
             newAdvertiser(access, project, output)
                 .writeV2Refs(command, computeMergeRefs(project, command));
-        case "fetch" -> fetch(access, project, command, output);
+        case "fetch" -> fetch(access, project, command, new FetchRequest(command), output);
         default -> throw PacketLines.createProtocolError("unknown command " + command.name());
       }
     }
@@ -145,10 +150,27 @@ public final class FetchService {
     return refs;
   }
 
-  private void fetch(
-      ProjectAccess access, ProjectHandle project, FetchCommand command, OutputStream output)
+  /**
+   * Answers without a round trip to the shard's leader if this node has the requested objects. Their
+   * IDs determine all that they reach, and the client got them from a linearizable listing.
+   */
+  private boolean tryFetchLocally(ProjectAccess access, FetchCommand command, OutputStream output)
       throws IOException {
     FetchRequest request = new FetchRequest(command);
+    if (request.dependsOnPresentState()) {
+      return false;
+    }
+    try (ProjectHandle project = cluster.readStale(access.projectId())) {
+      if (!project.objects().findMissing(Lists.transform(request.parseIds("want"), RawIds::encode)).isEmpty()) {
+        return false;
+      }
+      fetch(access, project, command, request, output);
+      return true;
+    }
+  }
+
+  private void fetch(ProjectAccess access, ProjectHandle project, FetchCommand command, FetchRequest request, OutputStream output)
+      throws IOException {
     RefListing listing = listings.get(project);
     ResponseCache.Producer producer =
         new FetchResponder(
@@ -158,9 +180,7 @@ public final class FetchService {
                 () -> openRepository(access, project),
                 admission.getCurrentTask())
             ::writeTo;
-    // These responses depend on the present refs and objects; any other only on the annotated tags.
-    if (Stream.of("deepen-not", "deepen-relative", "wait-for-done")
-        .anyMatch(request::hasArgument)) {
+    if (request.dependsOnPresentState()) {
       producer.writeTo(output);
     } else {
       HashCode key =

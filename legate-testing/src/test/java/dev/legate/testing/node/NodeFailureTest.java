@@ -1,5 +1,6 @@
 package dev.legate.testing.node;
 
+import org.eclipse.jgit.lib.ObjectId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.local.ManagedProcess;
@@ -66,9 +67,12 @@ class NodeFailureTest {
 
       var refs = new FutureTask<>(reader::listRefsForPush);
       Thread.startVirtualThread(refs);
+      var pack = new FutureTask<>(() -> reader.fetch(List.of(ObjectId.fromString(commitId)), List.of()));
+      Thread.startVirtualThread(pack);
       cluster.process(victim).resume();
 
       assertThat(refs.get().get("refs/heads/topic").name()).isEqualTo(commitId);
+      pack.get().verify(_ -> false);
     }
   }
 
