@@ -1,5 +1,5 @@
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+  <appender name="stderr" class="dev.legate.server.node.BufferedConsoleAppender">
     <target>System.err</target>
     <filter class="dev.legate.server.node.DisconnectFilter"/>
     <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
