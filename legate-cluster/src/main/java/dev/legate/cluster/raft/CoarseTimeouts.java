@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import java.time.Duration;

@@ -29,7 +29,10 @@ final class CommitLearner {
 
   /** Records that {@code index} was committed in {@code term} or earlier. */
   void recordCommit(long term, long index) {
-    committed.updateAndGet(known -> term > known.term() || (term == known.term() && index > known.index()) ? new LogPosition(term, index) : known);
+    committed.updateAndGet(known ->
+        term > known.term() || (term == known.term() && index > known.index())
+            ? new LogPosition(term, index)
+            : known);
     advanceCommitIndex();
   }
 

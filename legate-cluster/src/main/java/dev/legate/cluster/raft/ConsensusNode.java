@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
-import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.health.HealthMonitor;
@@ -39,7 +38,6 @@ public final class ConsensusNode implements AutoCloseable {
    * A copy of a disk is recognized as old if it was taken two intervals before the last contact.
    */
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
-
 
   /** The site refuses a node until it is added, and many such nodes could otherwise overload it. */
   private static final Duration JOIN_RETRY_DELAY = Duration.ofSeconds(1);
@@ -83,7 +81,7 @@ public final class ConsensusNode implements AutoCloseable {
             peers::listNodes,
             this::sendPing);
     router = new PeerRouter(client, health);
-    ticker = new HeartbeatTicker(groups.values(), electionTimeout, router);
+    ticker = new HeartbeatTicker(groups.values(), electionTimeout);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -277,7 +275,6 @@ public final class ConsensusNode implements AutoCloseable {
     return switch (request.operation()) {
       case GET_STATUS -> completedFuture(getLocalStatus(groupId).toByteArray());
       case PING -> completedFuture(health.getOwnHealth().toByteArray());
-      case HEARTBEATS -> HeartbeatBatch.answerRequests(callerNode, request.content(), this::handleRequest);
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->
           getGroup(groupId)

@@ -1,8 +1,7 @@
 package dev.legate.cluster.raft;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.Int64Value;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -127,18 +125,13 @@ final class FollowerAppender extends LogAppenderBase {
     return followerName;
   }
 
-  /** Returns whether the appender is idle, and must send a request by {@code horizon}. */
-  boolean isHeartbeatDue(Deadline horizon) {
-    return !busy.get()
-        && (nextHeartbeat.compareTo(horizon) <= 0 || isCommitNoticeDue())
-        && nextRetry.isExpired();
-  }
-
-  void addHeartbeat(HeartbeatBatch batch) {
-    // Entries and retries go alone, because their replies can wait for the follower's disk.
-    notifyLogAppender();
-    if (positionKnown && isRunning() && busy.compareAndSet(false, true)) {
-      var _ = startRequest(batch).whenComplete((_, failure) -> finishRequest(failure));
+  /** Sends a heartbeat now if one is due by {@code horizon}. */
+  void sendHeartbeatIfDue(Deadline horizon) {
+    if (nextHeartbeat.compareTo(horizon) <= 0) {
+      nextHeartbeat = Deadline.after(Duration.ZERO);
+    }
+    if (isHeartbeatDue()) {
+      notifyLogAppender();
     }
   }
 
@@ -165,14 +158,14 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private boolean isRequestDue() {
-    return !positionKnown
-        || hasAppendEntries() || isCommitNoticeDue();
+    return !positionKnown || hasAppendEntries() || isHeartbeatDue();
   }
 
-  /** Nodes read their copy of the catalog without asking the leader for the commit index. */
-  private boolean isCommitNoticeDue() {
-    return groupId == SiteCluster.METADATA_SHARD_ID
-        && sentCommitIndex < getRaftLog().getLastCommittedIndex();
+  private boolean isHeartbeatDue() {
+    // Nodes read their copy of the catalog without asking the leader for the commit index.
+    return nextHeartbeat.isExpired()
+        || (groupId == SiteCluster.METADATA_SHARD_ID
+            && sentCommitIndex < getRaftLog().getLastCommittedIndex());
   }
 
   private void sendIfDue(boolean mayReadDisk) {
@@ -190,22 +183,20 @@ final class FollowerAppender extends LogAppenderBase {
       return;
     }
     if (busy.compareAndSet(false, true)) {
-      var _ = startRequest(/* batch= */ null).whenComplete((_, failure) -> finishRequest(failure));
+      var _ = startRequest().whenComplete((_, failure) -> finishRequest(failure));
     }
   }
 
-  /** A request in a {@code batch} carries no entries. */
-  private CompletableFuture<?> startRequest(@Nullable HeartbeatBatch batch) {
-    nextHeartbeat = Deadline.after(heartbeatInterval);
+  private CompletableFuture<?> startRequest() {
     try {
       long nextIndex = getFollower().getNextIndex();
       TermIndex previous = getPrevious(nextIndex);
       if (nextIndex >= getRaftLog().getStartIndex() && (previous != null || nextIndex == 0)) {
-        return sendEntries(nextIndex, previous, batch);
+        return sendEntries(nextIndex, previous);
       }
       forgetPosition();
       nextRetry = Deadline.after(heartbeatInterval);
-      return callFollower(new PeerRequest(Operation.REQUIRE_SNAPSHOT, groupId, Int64Value.of(nextIndex).toByteString()));
+      return callFollower(Operation.REQUIRE_SNAPSHOT, Int64Value.of(nextIndex).toByteArray());
     } catch (RaftLogIOException e) {
       getServer().getStateMachine().event().notifyLogFailed(e, null);
       return CompletableFuture.failedFuture(e);
@@ -234,9 +225,9 @@ final class FollowerAppender extends LogAppenderBase {
     notifyLogAppender();
   }
 
-  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous, @Nullable HeartbeatBatch batch)
+  private CompletableFuture<?> sendEntries(long nextIndex, @Nullable TermIndex previous)
       throws IOException {
-    List<LogEntryProto> entries = positionKnown && batch == null ? readEntries(nextIndex) : List.of();
+    List<LogEntryProto> entries = positionKnown ? readEntries(nextIndex) : List.of();
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(lastIndex, getRaftLog().getLastCommittedIndex());
     AppendEntriesRequestProto request =
@@ -251,8 +242,7 @@ final class FollowerAppender extends LogAppenderBase {
     // The log is truncated only after a step-down, so the entries were read in the request's term.
     // Taking Ratis's monitor instead would deadlock with a step-down, which waits for this thread.
     checkState(isRunning(), "the leader has stepped down");
-    var frame = new PeerRequest(Operation.APPEND_ENTRIES, groupId, request.toByteArray());
-    return (batch == null ? callFollower(frame) : batch.addRequest(frame))
+    return callFollower(Operation.APPEND_ENTRIES, request.toByteArray())
         .thenAccept(reply -> {
           try {
             processReply(AppendEntriesReplyProto.parseFrom(reply), lastIndex, commitIndex);
@@ -309,12 +299,13 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setNextIndex(getRaftLog().getNextIndex());
   }
 
-  private CompletableFuture<byte[]> callFollower(PeerRequest request) {
+  private CompletableFuture<byte[]> callFollower(Operation operation, byte[] content) {
+    nextHeartbeat = Deadline.after(heartbeatInterval);
     return consensus
         .router()
         .startCall(
             followerName,
-            request,
+            new PeerRequest(operation, groupId, content),
             ConsensusNode.CALL_TIMEOUT,
             () -> !isRunning());
   }

@@ -151,7 +151,7 @@ final class PeerClient implements AutoCloseable {
           failCall(
               call,
               new IOException(
-                  call.pool().node + " answered: " + reply.getFailureMessage()));
+                  call.pool().node + " answered: " + new String(reply.content(), UTF_8)));
         }
       }
     } catch (IOException e) {

@@ -29,10 +29,6 @@ record PeerReply(boolean succeeded, byte[] content) {
     }
   }
 
-  String getFailureMessage() {
-    return new String(content, UTF_8);
-  }
-
   void writeTo(DataOutputStream output) throws IOException {
     output.writeBoolean(succeeded);
     output.writeInt(content.length);

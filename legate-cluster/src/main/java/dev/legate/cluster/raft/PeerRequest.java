@@ -24,8 +24,7 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
     GET_STATUS(5),
     PROPOSE(6),
     PING(7),
-    RELAY(8),
-    HEARTBEATS(9);
+    RELAY(8);
 
     private final int code;
 

@@ -46,23 +46,6 @@ final class PeerServer implements AutoCloseable {
   interface Handler {
     /** The thread that completes the result also sends it. */
     CompletableFuture<byte[]> handle(String callerNode, PeerRequest request) throws IOException;
-
-/** Like {@link #handle}, but a failure becomes a reply. */
-default CompletableFuture<PeerReply> createReply(String callerNode, PeerRequest request) {
-    CompletableFuture<byte[]> result;
-    try {
-      result = handle(callerNode, request);
-    } catch (IOException | RuntimeException e) {
-      result = CompletableFuture.failedFuture(e);
-    }
-return result
-            .thenApply(content -> new PeerReply(/* succeeded= */ true, content))
-            .exceptionally(failure -> {
-              logger.debug(
-                  "{} failed: groupId={}", request.operation(), request.groupId(), failure);
-              return PeerReply.ofFailure(requireNonNull(failure.getCause()));
-            });
-}
   }
 
   private final String site;
@@ -161,7 +144,21 @@ return result
   }
 
   private void answerRequest(String callerNode, PeerRequest request, DataOutputStream output) {
-    var _ = handler.createReply(callerNode, request).thenAccept(reply -> {
+    CompletableFuture<byte[]> result;
+    try {
+      result = handler.handle(callerNode, request);
+    } catch (IOException | RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        result
+            .thenApply(content -> new PeerReply(/* succeeded= */ true, content))
+            .exceptionally(failure -> {
+              logger.debug(
+                  "{} failed: groupId={}", request.operation(), request.groupId(), failure);
+              return PeerReply.ofFailure(requireNonNull(failure.getCause()));
+            })
+            .thenAccept(reply -> {
               if (reply.content().length <= MAX_NONBLOCKING_BYTES) {
                 sendReply(reply, output);
               } else {

@@ -1,12 +1,12 @@
 package dev.legate.cluster.raft;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.raft.PeerRequest.Operation;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
@@ -37,6 +37,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -146,8 +147,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     return applierSignal;
   }
 
-  Set<FollowerAppender> appenders() {
-    return appenders;
+  void sendDueHeartbeats(Deadline horizon) {
+    appenders.forEach(appender -> appender.sendHeartbeatIfDue(horizon));
   }
 
   void probeSlowFollowers() {
@@ -251,7 +252,8 @@ final class RatisEndpoint implements ServerFactory, RaftServerRpc {
     RaftServer.Division division = stateMachine.getDivision();
     RaftLog log = division.getRaftLog();
     if (index > log.getLastCommittedIndex()
-        && log.updateCommitIndex(index, division.getInfo().getCurrentTerm(), /* isLeader= */ false)) {
+        && log.updateCommitIndex(
+            index, division.getInfo().getCurrentTerm(), /* isLeader= */ false)) {
       applierSignal.signal();
     }
   }

@@ -1,7 +1,7 @@
 package dev.legate.cluster.raft;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Futures;
@@ -122,7 +122,10 @@ final class RatisGroup implements ConsensusGroup {
       throw new IOException("Cannot open the Raft log in " + directory.root(), e);
     }
     division = stateMachine.getDivision();
-    RatisPatches.patchMember(division, new RatisTimeouts(division, consensus.electionTimeout()), endpoint.applierSignal());
+    RatisPatches.patchMember(
+        division,
+        new RatisTimeouts(division, consensus.electionTimeout()),
+        endpoint.applierSignal());
     Duration monitorInterval = consensus.config().electionTimeout().dividedBy(2);
     stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
     exclusionProposer =
@@ -347,9 +350,9 @@ final class RatisGroup implements ConsensusGroup {
         ? UNKNOWN
         : ProposalReply.newBuilder()
             .setOutcome(ProposalReply.Outcome.COMMITTED)
-.setIndex(reply.getLogIndex())
-.setTerm(division.getInfo().getCurrentTerm())
-.setLineage(lineage)
+            .setIndex(reply.getLogIndex())
+            .setTerm(division.getInfo().getCurrentTerm())
+            .setLineage(lineage)
             .setResult(ByteString.copyFrom(reply.getMessage().getContent().asReadOnlyByteBuffer()))
             .build();
   }

@@ -22,7 +22,8 @@ import org.apache.ratis.util.JvmPauseMonitor;
 final class RatisPatches {
   private RatisPatches() {}
 
-  static void patchMember(RaftServer.Division division, DivisionProperties timeouts, RetainedSignal applierSignal) {
+  static void patchMember(
+      RaftServer.Division division, DivisionProperties timeouts, RetainedSignal applierSignal) {
     replaceField(division, "divisionProperties", DivisionProperties.class, _ -> timeouts);
     // A follower then completes an append on the thread that flushed it.
     replaceField(

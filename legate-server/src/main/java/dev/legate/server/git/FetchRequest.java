@@ -46,7 +46,9 @@ final class FetchRequest {
 
   /** Any other response depends only on the request's object IDs and on the annotated tags. */
   boolean dependsOnPresentState() {
-    return hasArgument("deepen-not") || hasArgument("deepen-relative") || hasArgument("wait-for-done");
+    return hasArgument("deepen-not")
+        || hasArgument("deepen-relative")
+        || hasArgument("wait-for-done");
   }
 
   List<String> listValues(String key) {

@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import dev.legate.storage.pack.RawIds;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -15,6 +14,7 @@ import dev.legate.storage.LegateRepository;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.admission.Task;
+import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 
@@ -151,8 +150,8 @@ public final class FetchService {
   }
 
   /**
-   * Answers without a round trip to the shard's leader if this node has the requested objects. Their
-   * IDs determine all that they reach, and the client got them from a linearizable listing.
+   * Answers without a round trip to the shard's leader if this node has the requested objects.
+   * Their IDs determine all that they reach, and the client got them from a linearizable listing.
    */
   private boolean tryFetchLocally(ProjectAccess access, FetchCommand command, OutputStream output)
       throws IOException {
@@ -161,7 +160,10 @@ public final class FetchService {
       return false;
     }
     try (ProjectHandle project = cluster.readStale(access.projectId())) {
-      if (!project.objects().findMissing(Lists.transform(request.parseIds("want"), RawIds::encode)).isEmpty()) {
+      if (!project
+          .objects()
+          .findMissing(Lists.transform(request.parseIds("want"), RawIds::encode))
+          .isEmpty()) {
         return false;
       }
       fetch(access, project, command, request, output);
@@ -169,7 +171,12 @@ public final class FetchService {
     }
   }
 
-  private void fetch(ProjectAccess access, ProjectHandle project, FetchCommand command, FetchRequest request, OutputStream output)
+  private void fetch(
+      ProjectAccess access,
+      ProjectHandle project,
+      FetchCommand command,
+      FetchRequest request,
+      OutputStream output)
       throws IOException {
     RefListing listing = listings.get(project);
     ResponseCache.Producer producer =

@@ -12,8 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Collects the lines of requests for a tenth of a second, and writes any other line at once. A write
- * costs a request's virtual thread a system call, and wakes a spare carrier thread.
+ * Collects the lines of requests for a tenth of a second, and writes any other line at once. A
+ * write costs a request's virtual thread a system call, and wakes a spare carrier thread.
  */
 public final class BufferedConsoleAppender extends ConsoleAppender<ILoggingEvent> {
   private static final String REQUEST_MESSAGE = "request";

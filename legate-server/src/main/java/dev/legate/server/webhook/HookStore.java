@@ -1,9 +1,9 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.ProjectView;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
@@ -48,7 +48,10 @@ final class HookStore {
   /** Never waits for another node, so the thread that applies records can call it. */
   boolean mayHaveObservers(long projectId) {
     ProjectView copy = cluster.staleCatalog();
-    return new CatalogView(copy).findProject(projectId).map(project -> !listObservers(new SiteSettings(copy), project).isEmpty()).orElse(true);
+    return new CatalogView(copy)
+        .findProject(projectId)
+        .map(project -> !listObservers(new SiteSettings(copy), project).isEmpty())
+        .orElse(true);
   }
 
   private static List<Webhook> listObservers(SiteSettings settings, Project project) {

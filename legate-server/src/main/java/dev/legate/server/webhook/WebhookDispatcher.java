@@ -92,7 +92,9 @@ final class WebhookDispatcher implements AutoCloseable {
         new KeyedWorkers<>(MAX_CONCURRENT_ENQUEUES, isolator, rendering, this::enqueueEvents);
     sendWorkers = new KeyedWorkers<>(MAX_CONCURRENT_SENDS, isolator, sending, this::sendNext);
     cluster.addRecordListener((shardId, projectId, _) -> {
-      if (projectId != CATALOG_ID && cluster.isLeader(shardId) && hooks.mayHaveObservers(projectId)) {
+      if (projectId != CATALOG_ID
+          && cluster.isLeader(shardId)
+          && hooks.mayHaveObservers(projectId)) {
         enqueueWorkers.signal(projectId);
       }
     });

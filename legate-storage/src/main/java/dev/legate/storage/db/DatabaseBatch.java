@@ -1,12 +1,12 @@
 package dev.legate.storage.db;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
-import java.util.HashSet;
-import java.util.Set;
 import dev.legate.core.kv.KeyValueWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
 /** Mutations that take effect atomically. */
@@ -56,7 +56,10 @@ public final class DatabaseBatch implements AutoCloseable {
     if (deletesRange) {
       database.readCache().writeAndClear(() -> database.emptyRanges().writeAndClear(write));
     } else {
-      database.readCache().writeThrough(rows, () -> database.emptyRanges().writeTables(Ints.toArray(versionIndexes), write));
+      database
+          .readCache()
+          .writeThrough(
+              rows, () -> database.emptyRanges().writeTables(Ints.toArray(versionIndexes), write));
     }
     deletesRange = false;
     rows.clear();

@@ -1,6 +1,5 @@
 package dev.legate.storage.db;
 
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.legate.storage.db.DatabaseOptions.TABLE_PREFIX_BYTES;
 
@@ -8,6 +7,7 @@ import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksIterator;
@@ -77,7 +77,13 @@ public sealed class DatabaseView permits DatabaseSnapshot {
   }
 
   /** Returns whether the range is empty. */
-  private boolean iterateRange(ReadOptions openOptions, Keyspace keyspace, byte[] start, byte[] end, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+  private boolean iterateRange(
+      ReadOptions openOptions,
+      Keyspace keyspace,
+      byte[] start,
+      byte[] end,
+      ScanOrder order,
+      BiPredicate<byte[], byte[]> visitor) {
     return database.call(() -> {
       // Native bounds keep the iterator from stepping over deleted keys outside the range.
       try (var lowerBound = new Slice(start);
@@ -93,14 +99,14 @@ public sealed class DatabaseView permits DatabaseSnapshot {
         Runnable seek = ascending ? iterator::seekToFirst : iterator::seekToLast;
         Runnable advance = ascending ? iterator::next : iterator::prev;
         seek.run();
-boolean isEmpty = !iterator.isValid();
+        boolean isEmpty = !iterator.isValid();
         while (iterator.isValid()
             && visitor.test(Keyspace.decodeKey(iterator.key()), iterator.value())) {
           database.scannedEntries().increment();
           advance.run();
         }
         iterator.status();
-return isEmpty;
+        return isEmpty;
       }
     });
   }

@@ -1,11 +1,10 @@
 package dev.legate.storage.db;
 
-import com.google.common.primitives.Bytes;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.MoreCollectors;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.KeyValueWriter;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -140,8 +140,10 @@ class DatabaseTest {
         }
         batch.write();
         for (ScanOrder order : ScanOrder.values()) {
-          assertThat(listKeys(before.newReader(KEYSPACE), key, end, order)).hasSize(1 - expectedCount);
-          assertThat(listKeys(database.latest().newReader(KEYSPACE), key, end, order)).hasSize(expectedCount);
+          assertThat(listKeys(before.newReader(KEYSPACE), key, end, order))
+              .hasSize(1 - expectedCount);
+          assertThat(listKeys(database.latest().newReader(KEYSPACE), key, end, order))
+              .hasSize(expectedCount);
         }
       }
     }

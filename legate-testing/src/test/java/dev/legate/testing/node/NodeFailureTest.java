@@ -1,6 +1,5 @@
 package dev.legate.testing.node;
 
-import org.eclipse.jgit.lib.ObjectId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.local.ManagedProcess;
@@ -20,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -67,7 +67,8 @@ class NodeFailureTest {
 
       var refs = new FutureTask<>(reader::listRefsForPush);
       Thread.startVirtualThread(refs);
-      var pack = new FutureTask<>(() -> reader.fetch(List.of(ObjectId.fromString(commitId)), List.of()));
+      var pack =
+          new FutureTask<>(() -> reader.fetch(List.of(ObjectId.fromString(commitId)), List.of()));
       Thread.startVirtualThread(pack);
       cluster.process(victim).resume();
 
