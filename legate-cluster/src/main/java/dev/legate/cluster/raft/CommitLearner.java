@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.legate.storage.LogPosition;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -37,7 +39,7 @@ final class CommitLearner {
   }
 
   private void advanceCommitIndex() {
-    LogPosition commit = committed.get();
+    LogPosition commit = requireNonNull(committed.get());
     LogPosition acknowledgement = acknowledged;
     if (acknowledgement.term() == commit.term()) {
       committer.accept(Math.min(commit.index(), acknowledgement.index()));

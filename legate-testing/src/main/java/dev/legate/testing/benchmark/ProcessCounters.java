@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** The kernel's counters for a set of JVMs; see proc(5). */
 public record ProcessCounters(Map<Counter, Double> values) {
-  /** The counters of single threads omit the threads that have exited. */
+  /** What is counted. */
   public enum Counter {
     CPU_MILLIS,
     COMPILER_MILLIS,
@@ -24,7 +24,10 @@ public record ProcessCounters(Map<Counter, Double> values) {
   private static final Pattern SCHEDULER_STATISTICS = Pattern.compile("(\\d+) \\d+ (\\d+)");
   private static final Pattern CALL_COUNT = Pattern.compile("sysc[rw]: (\\d+)");
 
-  public static ProcessCounters read(List<ProcessHandle> processes) throws IOException {
+  /** Updates {@code valuesByThread}, which keeps the counters of the threads that have exited. */
+  public static ProcessCounters read(
+      List<ProcessHandle> processes, Map<Path, Map<Counter, Double>> valuesByThread)
+      throws IOException {
     Map<Counter, Double> values = new EnumMap<>(Counter.class);
     values.put(Counter.CPU_MILLIS, (double) ProcessUsage.read(processes).cpuTime().toMillis());
     for (ProcessHandle process : processes) {
@@ -34,8 +37,11 @@ public record ProcessCounters(Map<Counter, Double> values) {
         values.merge(Counter.READ_AND_WRITE_CALLS, Double.valueOf(calls.group(1)), Double::sum);
       }
       try (DirectoryStream<Path> threads = Files.newDirectoryStream(directory.resolve("task"))) {
-        threads.forEach(thread -> addThreadCounters(thread, values));
+        threads.forEach(thread -> readThreadCounters(thread, valuesByThread));
       }
+    }
+    for (Map<Counter, Double> threadValues : valuesByThread.values()) {
+      threadValues.forEach((counter, value) -> values.merge(counter, value, Double::sum));
     }
     return new ProcessCounters(values);
   }
@@ -67,15 +73,19 @@ public record ProcessCounters(Map<Counter, Double> values) {
             get(Counter.READ_AND_WRITE_CALLS));
   }
 
-  private static void addThreadCounters(Path thread, Map<Counter, Double> values) {
+  private static void readThreadCounters(
+      Path thread, Map<Path, Map<Counter, Double>> valuesByThread) {
     try {
       Matcher fields = SCHEDULER_STATISTICS.matcher(Files.readString(thread.resolve("schedstat")));
       if (fields.find()) {
-        values.merge(Counter.CONTEXT_SWITCHES, Double.valueOf(fields.group(2)), Double::sum);
-        if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
-          values.merge(
-              Counter.COMPILER_MILLIS, Double.parseDouble(fields.group(1)) / 1e6, Double::sum);
-        }
+        boolean isCompiler = Files.readString(thread.resolve("comm")).contains("CompilerThre");
+        valuesByThread.put(
+            thread,
+            Map.of(
+                Counter.CONTEXT_SWITCHES,
+                Double.valueOf(fields.group(2)),
+                Counter.COMPILER_MILLIS,
+                isCompiler ? Double.parseDouble(fields.group(1)) / 1e6 : 0));
       }
     } catch (IOException e) {
       // The thread has just exited.

@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -34,11 +36,15 @@ public final class ComparisonBenchmark implements Callable<Integer> {
   private static final int MONOREPO_FILE_COUNT = 5000;
   private static final Duration IDLE_DURATION = Duration.ofSeconds(10);
 
-  private record Build(String name, LegateServer server, Dataset dataset) {
+  private record Build(
+      String name,
+      LegateServer server,
+      Dataset dataset,
+      Map<Path, Map<ProcessCounters.Counter, Double>> countersByThread) {
     ProcessCounters readCounters() throws IOException {
       List<ProcessHandle> processes = new ArrayList<>(server.listProcesses());
       processes.addAll(server.listProcesses(server.cluster().primary()));
-      return ProcessCounters.read(processes);
+      return ProcessCounters.read(processes, countersByThread);
     }
   }
 
@@ -83,7 +89,7 @@ public final class ComparisonBenchmark implements Callable<Integer> {
       for (Path file : argumentFiles) {
         LegateServer server = new LegateServer(options, readArguments(file));
         Dataset dataset = server.createDataset("project", projectCount, MONOREPO_FILE_COUNT);
-        builds.add(new Build(String.valueOf(file.getFileName()), server, dataset));
+        builds.add(new Build(String.valueOf(file.getFileName()), server, dataset, new HashMap<>()));
       }
       options.confineClients();
       builds.forEach(build -> options.warmUp(ServerKind.LEGATE, build.server()));
