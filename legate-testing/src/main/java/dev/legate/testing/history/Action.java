@@ -9,6 +9,9 @@ sealed interface Action {
   /** A push, which is atomic if it has several {@code changes}. */
   record Push(List<RefChange> changes, boolean discardsCommits) implements Action {}
 
+  /** The creation of a unique {@code ref}, which the site may save as {@code actualRef}. */
+  record PushWithRedirect(String ref, String commitId, String actualRef) implements Action {}
+
   record ReadRef(String ref, String id) implements Action {}
 
   /** A read of a ref's updates, of which the first {@code finalCount} were reported as final. */
@@ -34,6 +37,9 @@ sealed interface Action {
 
   /** A comment or a vote with a unique {@code body}. Repeats share an idempotency key. */
   record Comment(int number, String body, long id) implements Action {}
+
+  /** A vote with a unique {@code body}, which its site may queue until the link returns. */
+  record QueueVote(int number, String body, boolean queued) implements Action {}
 
   /** A read of the comments and votes of a review. */
   record ReadComments(int number, List<String> bodies) implements Action {}

@@ -32,7 +32,7 @@ final class FaultInjector {
 
   private final TestCluster cluster;
   private final SiteOperator operator;
-  private final Lock clientPauseLock;
+  private final Workspace workspace;
   private final FaultSchedule schedule;
   private final Recorder recorder;
   private final RandomGenerator random;
@@ -46,7 +46,7 @@ final class FaultInjector {
       RandomGenerator random) {
     this.cluster = cluster;
     operator = new SiteOperator(cluster, site, workspace, recorder);
-    clientPauseLock = workspace.requestLock().writeLock();
+    this.workspace = workspace;
     this.schedule = schedule;
     this.recorder = recorder;
     this.random = random;
@@ -254,9 +254,11 @@ final class FaultInjector {
     operator.createBackup();
     String hookPath = operator.createHook();
     sleepBetween(1_000, 4_000);
+    Lock clientPauseLock = workspace.requestLock().writeLock();
     clientPauseLock.lock();
     try {
       if (isBackupOutdated) {
+        QueuedVoteClient.awaitDelivery(workspace, recorder);
         cluster.awaitConvergence();
       } else {
         operator.createBackup();

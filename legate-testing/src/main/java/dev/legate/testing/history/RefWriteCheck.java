@@ -1,5 +1,9 @@
 package dev.legate.testing.history;
 
+import org.eclipse.jgit.lib.Repository;
+import dev.legate.testing.history.Action.PushWithRedirect;
+import java.util.stream.Stream;
+import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.testing.history.Action.Push;
@@ -22,6 +26,7 @@ final class RefWriteCheck extends Check {
       push.action().changes().forEach(change -> pushesByChange.put(push.qualify(change), push));
       checkEffect(push);
     }
+    history.selectAll(PushWithRedirect.class).forEach(this::checkRedirect);
     for (ProjectState state : history.listReferenceStates()) {
       for (String ref : state.histories().keySet()) {
         if (!ref.equals(Workspace.PROTECTED_REF)) {
@@ -45,6 +50,23 @@ final class RefWriteCheck extends Check {
     }
     if (appliedCount > 0 && appliedCount < push.action().changes().size()) {
       report(Promise.P1, "An atomic push was applied in part", push);
+    }
+  }
+
+  private void checkRedirect(Operation<PushWithRedirect> push) {
+    Map<String, String> refs = history.getReferenceState(push.project()).refs();
+    String requestedRef = push.action().ref();
+    String siteRef = "refs/heads/" + push.site() + "/" + Repository.shortenRefName(requestedRef);
+    List<String> createdRefs =
+        Stream.of(requestedRef, siteRef)
+            .filter(ref -> push.action().commitId().equals(refs.get(ref)))
+            .toList();
+    if (createdRefs.size() > 1) {
+      report(Promise.P1, "A push was applied more than once", push);
+    } else if (push.wasAcknowledged() && !createdRefs.contains(push.action().actualRef())) {
+      report(Promise.P1, "An acknowledged push was lost", push, createdRefs);
+    } else if (push.wasRefused() && !createdRefs.isEmpty()) {
+      report(Promise.P6, "A refused push took effect", push, createdRefs);
     }
   }
 

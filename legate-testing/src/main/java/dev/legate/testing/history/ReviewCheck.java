@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.QueueVote;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Comment;
@@ -88,6 +89,7 @@ final class ReviewCheck extends Check {
         comments.addAttempt(comment.action().body(), comment.action().id(), comment);
       }
     }
+    history.selectAll(QueueVote.class).forEach(vote -> comments.addAttempt(vote.action().body(), vote));
     for (ProjectState.Review review : finalReviews.values()) {
       review.comments().forEach(comment -> comments.addEffect(comment.body(), comment.id()));
     }

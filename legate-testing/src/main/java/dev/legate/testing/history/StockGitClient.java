@@ -1,5 +1,7 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.PushWithRedirect;
+import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.local.LocalFiles;
@@ -26,6 +28,7 @@ final class StockGitClient {
   /** Takes longer to cross the link than a client needs to clone. */
   private static final int LARGE_LFS_FILE_BYTES = 1 << 20;
 
+  private static final Pattern PUSHED_REF = Pattern.compile("HEAD:(\\S+)");
   private static final Pattern INCOMPLETE_PACK =
       Pattern.compile("did not send all necessary objects|unresolved delta|bad object");
 
@@ -61,6 +64,24 @@ final class StockGitClient {
             .cloneWithLfsObjects(project, ref);
       }
     }
+    LocalFiles.deleteRecursively(directory);
+  }
+
+  void pushWithRedirect() {
+    StockGit git = prepareEmptyDirectory();
+    git.run("init", "--template=");
+    String ref = branches.getSharedPrefix() + context.drawUniqueName();
+    String commitId = git.commitFile("data", context.drawBytes(64), "Start");
+    ClientSession session = openSession(context.drawProject());
+    session.execute(
+        new PushWithRedirect(ref, commitId, ""),
+        () -> {
+          ProcessResult result =
+              git.tryRun("push", "--porcelain", "-o", "redirect", getUrl(session), "HEAD:" + ref);
+          requireAcknowledged(result);
+          Matcher matcher = PUSHED_REF.matcher(result.stdout());
+          return new PushWithRedirect(ref, commitId, matcher.find() ? matcher.group(1) : "");
+        });
     LocalFiles.deleteRecursively(directory);
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.QueueVote;
+import dev.legate.testing.history.Action.PushWithRedirect;
 import static dev.legate.testing.history.HistoryBuilder.PRIMARY;
 import static dev.legate.testing.history.HistoryBuilder.REPLICA;
 import static dev.legate.testing.history.RefChange.ABSENT;
@@ -408,6 +410,25 @@ class HistoryCheckerTest {
         new ProjectState.Review(1, "title", false, List.of("a", "b", "a"), List.of(), List.of()));
 
     assertViolations("P6: A repeated upload replaced a later revision");
+  }
+
+  @Test
+  void detectsRedirectedPushThatAlsoCreatedRequestedName() {
+    String actualRef = "refs/heads/bangalore/topic";
+    history.acknowledge(REPLICA, new PushWithRedirect(REF, "a", actualRef));
+    pushAndApply(REPLICA, new RefChange(actualRef, ABSENT, "a"));
+    assertViolations();
+
+    pushAndApply(PRIMARY, CREATE_A);
+    assertViolations("P1: A push was applied more than once");
+  }
+
+  @Test
+  void detectsLostQueuedVote() {
+    openReview(PRIMARY, 1);
+    history.acknowledge(REPLICA, new QueueVote(1, "body", /* queued= */ true));
+
+    assertViolations("P1: An acknowledged comment was lost");
   }
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {
