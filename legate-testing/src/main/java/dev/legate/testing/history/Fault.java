@@ -44,6 +44,8 @@ record Fault(Kind kind, String target, long startNanos, long endNanos, List<Stri
     RESTORE_SITE,
     CUT_LINK,
     CUT_LINK_ONE_WAY,
+    /** The link has less bandwidth than the clients need, so requests overtake a backlog. */
+    THROTTLE_LINK,
     FLAP_LINK,
     /** A project moves to another shard of its site. */
     MOVE_PROJECT

@@ -28,6 +28,7 @@ final class FaultInjector {
   private static final Set<Kind> NODE_FAULTS =
       EnumSet.range(Kind.KILL_NODE, Kind.RESTART_SECOND_NODE);
   private static final int FLAP_COUNT = 4;
+  private static final long THROTTLED_BITS_PER_SECOND = 500_000;
   private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
 
   private final TestCluster cluster;
@@ -82,6 +83,7 @@ final class FaultInjector {
           case RESTORE_SITE -> restoreSite();
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
+          case THROTTLE_LINK -> throttleLink();
           case FLAP_LINK -> flapLink();
           case MOVE_PROJECT -> throw new IllegalArgumentException("ProjectMover injects " + kind);
         };
@@ -287,6 +289,12 @@ final class FaultInjector {
     List<TestSite> sites = shuffle(cluster.sites());
     cluster.cutLinkOneWay(sites.get(0), sites.get(1));
     return cluster::healLink;
+  }
+
+  private Runnable throttleLink() {
+    long bitsPerSecond = cluster.local().getNetworkConditions().bitsPerSecond();
+    cluster.setBandwidth(THROTTLED_BITS_PER_SECOND);
+    return () -> cluster.setBandwidth(bitsPerSecond);
   }
 
   /** Alternates cuts with healthy intervals of about the length of one handoff or forward. */
