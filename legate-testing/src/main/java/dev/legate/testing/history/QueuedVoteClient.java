@@ -1,20 +1,22 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.QueueVote;
-import java.util.function.BooleanSupplier;
-import dev.legate.testing.cluster.ClusterClient;
-import dev.legate.cli.client.RestResponse;
-import dev.legate.cli.client.RestClient;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.cli.local.Polling;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
+import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.history.Action.QueueVote;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
 /** Opens a review, and approves it at any site with a vote that may wait for the link. */
 final class QueuedVoteClient {
   /** Long enough that the link often drops between the review's arrival and the vote. */
-  private static final Duration MEAN_DELAY = Duration.ofSeconds(4);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(5);
 
   private final ClientContext context;
   private final ReviewClient reviews;
@@ -24,7 +26,9 @@ final class QueuedVoteClient {
     this.reviews = reviews;
   }
 
-  /** A queued vote is not part of the backlog. {@link ReviewCheck} reports one that never arrives. */
+  /**
+   * A queued vote is not part of the backlog. {@link ReviewCheck} reports one that never arrives.
+   */
   static void awaitDelivery(Workspace workspace, Recorder recorder) {
     RestClient api = workspace.cluster().primary().api(workspace.author());
     List<BooleanSupplier> pendingConditions = new ArrayList<>();
@@ -46,12 +50,14 @@ final class QueuedVoteClient {
   }
 
   private void sendVote(ReviewPool.Entry review) {
-    context.sleepAround(MEAN_DELAY);
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofMillis(context.random().nextLong(MAX_DELAY.toMillis())));
     ClientSession session = context.forkAt(context.drawSite()).openSession(review.project());
     String body = context.drawUniqueName();
     String path = review.project().legateApiPath("/reviews/" + review.number() + "/draft/publish");
     Map<String, Object> vote =
-        Map.of("event", "APPROVE", "body", body, "commit_id", review.headId().name(), "queue", true);
+        Map.of(
+            "event", "APPROVE", "body", body, "commit_id", review.headId().name(), "queue", true);
     session.execute(
         new QueueVote(review.number(), body, /* queued= */ false),
         () -> {

@@ -1,14 +1,14 @@
 package dev.legate.testing.history;
 
-import org.eclipse.jgit.lib.Repository;
-import dev.legate.testing.history.Action.PushWithRedirect;
-import java.util.stream.Stream;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.PushWithRedirect;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Repository;
 
 /** Final ref histories hold each acknowledged push once and in order, and no refused push. */
 final class RefWriteCheck extends Check {

@@ -1,12 +1,12 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.QueueVote;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.PushRevision;
+import dev.legate.testing.history.Action.QueueVote;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
 import dev.legate.testing.history.Action.ReportStatus;
@@ -89,7 +89,9 @@ final class ReviewCheck extends Check {
         comments.addAttempt(comment.action().body(), comment.action().id(), comment);
       }
     }
-    history.selectAll(QueueVote.class).forEach(vote -> comments.addAttempt(vote.action().body(), vote));
+    history
+        .selectAll(QueueVote.class)
+        .forEach(vote -> comments.addAttempt(vote.action().body(), vote));
     for (ProjectState.Review review : finalReviews.values()) {
       review.comments().forEach(comment -> comments.addEffect(comment.body(), comment.id()));
     }

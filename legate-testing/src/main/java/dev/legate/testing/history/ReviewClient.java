@@ -122,7 +122,9 @@ final class ReviewClient {
   }
 
   void mergeReview() {
-    pool.takeApproved().ifPresent(this::mergeReview);
+    pool.takeApproved()
+        .or(() -> openReview(context.drawProject()).filter(this::approveReview))
+        .ifPresent(this::mergeReview);
   }
 
   private void mergeReview(ReviewPool.Entry review) {

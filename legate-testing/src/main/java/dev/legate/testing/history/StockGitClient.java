@@ -1,7 +1,5 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.PushWithRedirect;
-import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.local.LocalFiles;
@@ -12,11 +10,13 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Push;
+import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

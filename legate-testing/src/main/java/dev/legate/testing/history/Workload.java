@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The mix of requests that one simulated user sends. */
 final class Workload {
+  private static final Duration HEALED_THINK_TIME = Duration.ofMillis(50);
+
   private final List<Runnable> weightedSteps = new ArrayList<>();
   private final ClientContext context;
   private final Duration meanThinkTime;
@@ -36,14 +38,15 @@ final class Workload {
     addStep(1, new ProjectClient(context, branches)::createAndPush);
   }
 
-  /**
-   * After the last fault every step must succeed once, so a rare one is then drawn as often as any.
-   */
   void runStep(boolean isHealed) {
-    context
-        .drawElement(isHealed ? weightedSteps.stream().distinct().toList() : weightedSteps)
-        .run();
-    context.sleepAround(meanThinkTime);
+    if (isHealed) {
+      // The run ends once every step has succeeded, so rare ones are now drawn as often as any.
+      context.drawElement(weightedSteps.stream().distinct().toList()).run();
+      context.sleepAround(HEALED_THINK_TIME);
+    } else {
+      context.drawElement(weightedSteps).run();
+      context.sleepAround(meanThinkTime);
+    }
   }
 
   private void addStep(int weight, Runnable step) {

@@ -1,7 +1,5 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.QueueVote;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import static dev.legate.testing.history.HistoryBuilder.PRIMARY;
 import static dev.legate.testing.history.HistoryBuilder.REPLICA;
 import static dev.legate.testing.history.RefChange.ABSENT;
@@ -15,6 +13,8 @@ import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
+import dev.legate.testing.history.Action.PushWithRedirect;
+import dev.legate.testing.history.Action.QueueVote;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
