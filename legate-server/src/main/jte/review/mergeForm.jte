@@ -1,3 +1,4 @@
+@import dev.legate.core.review.ReviewStack
 @import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
 @import static dev.legate.server.web.page.Formats.formatSentence
@@ -17,7 +18,7 @@
 @param int shownRevision
 @param String liveUrl
 !{Review review = context.review();}
-!{List<Review> dependencies = context.reviews().listOpenDependencies(review);}
+!{List<Review> dependencies = new ReviewStack(context.reviews()).listOpenDependencies(review);}
 @template.ui.form(page = page, action = context.url() + "/merge", layout = "row", content = @`
   <input type="hidden" name="expected_head" value="${Reviews.getHeadId(review)}">
   <input type="hidden" name="expected_revision" value="${context.currentRevision()}">

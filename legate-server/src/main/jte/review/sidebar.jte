@@ -1,3 +1,4 @@
+@import dev.legate.core.review.ReviewStack
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import dev.legate.core.proto.Attention
 @import dev.legate.core.proto.Review
@@ -15,7 +16,7 @@
 !{Review review = context.review();}
 !{String editUrl = context.url() + "/edit";}
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
-!{List<Review> stack = context.reviews().listStack(review);}
+!{List<Review> stack = new ReviewStack(context.reviews()).listAround(review);}
 <div class="sidebar stack">
   <datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
   @if(context.mayEdit())

@@ -3,7 +3,7 @@ package dev.legate.core;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;
-import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.ref.Protection;
@@ -19,10 +19,10 @@ public final class ChangeAppliers {
   public static void apply(ChangeContext context, Change change) {
     switch (change.getKindCase()) {
       case REF -> Refs.apply(context, change.getRef());
-      case LEASE -> Leases.apply(context, change.getLease());
+      case LEASE -> LeaseRows.apply(context, change.getLease());
       case LEASE_RECALLED -> context.checkFromPrimary("a recall");
       case DELEGATION -> Delegations.apply(context, change.getDelegation());
-      case PIN -> Leases.applyPin(context, change.getPin());
+      case PIN -> LeaseRows.applyPin(context, change.getPin());
       case SITE -> Membership.apply(context, change.getSite());
       case NUMBERS -> ReviewNumbers.apply(context, change.getNumbers());
       case PROTECTION -> Protection.apply(context, change.getProtection());

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.LeaseView;
-import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
@@ -136,11 +135,6 @@ public final class CommandContext {
   /** Returns an ID below 2^53 that is unique across the installation. */
   public long allocateId() {
     return UniqueIds.allocate(changes.tables(), requireSite(site()), shardId);
-  }
-
-  /** Consumes the site's next review number as part of this record. */
-  public int allocateReviewNumber() {
-    return ReviewNumbers.consumeNext(this);
   }
 
   /** Refuses with {@code NOT_OWNER} unless this site owns {@code name}, a ref name or a scope. */

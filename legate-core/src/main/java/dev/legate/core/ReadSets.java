@@ -10,6 +10,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.Dependencies;
 import java.util.Collection;
@@ -78,7 +79,7 @@ public final class ReadSets {
 
   private static void readReview(ReviewView view, Review review) {
     var _ = MergeRules.listBlockers(view, review, VoteTally.getDefaultInstance());
-    var _ = view.listOpenDependencies(review);
+    var _ = new ReviewStack(view).listOpenDependencies(review);
     var _ = view.listAutoMerges(review);
     for (String branch : List.of(review.getTargetBranch(), review.getSourceBranch())) {
       if (!branch.isEmpty()) {

@@ -50,7 +50,7 @@ public final class Handoff {
                         && hasMajority(context.view().refs().getState(name), writer)));
     if (due) {
       boolean stable = unused || tenureMillis >= requiredTenureMillis * STABLE_TENURE_FACTOR;
-      Leases.setRow(
+      LeaseRows.setRow(
           context,
           Lease.newBuilder()
               .setScope(name)

@@ -1,12 +1,8 @@
 package dev.legate.core.lease;
 
-import static dev.legate.core.InvariantViolationException.checkInvariant;
-
-import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
@@ -41,7 +37,7 @@ public final class Leases {
             && (current.getScope().equals(scope) || !site.equals(context.site()));
     if (!granted) {
       requireTransferable(view, scope, site);
-      setRow(context, scope, site);
+      LeaseRows.setRow(context, scope, site);
     }
     if (context.actor().getAdmin()) {
       view.leases()
@@ -109,79 +105,13 @@ public final class Leases {
     }
   }
 
-  /** Sets the row of a scope that this site owns, or the first row of a review. */
-  public static void setRow(CommandContext context, String scope, String site) {
-    setRow(context, Lease.newBuilder().setScope(scope).setSite(site));
-  }
-
-  static void setRow(CommandContext context, Lease.Builder row) {
-    long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
-    context.emit(
-        Change.newBuilder().setLease(row.setEpoch(epoch).setSinceMillis(context.timeMillis())));
-  }
-
-  public static void apply(ChangeContext context, Lease row) {
-    ProjectView view = context.view();
-    String origin = context.record().getOrigin();
-    String primary = view.state().getPrimary();
-    // A claim is independent of the enclosing rows, which may move at the same time.
-    Lease current =
-        row.getClaimed()
-            ? view.leases().findRow(row.getScope()).orElse(Lease.getDefaultInstance())
-            : view.leases().findLongestMatch(row.getScope());
-    // A review's number is unique, so only the site that creates or detaches it sets its first row.
-    boolean firstRow =
-        (row.getClaimed() || Scopes.isReview(row.getScope())) && current.getScope().isEmpty();
-
-    checkInvariant(
-        current.getSite().equals(origin) || firstRow,
-        "%s set the lease of %s, which %s owns",
-        origin,
-        row.getScope(),
-        current.getSite());
-    checkInvariant(
-        row.getEpoch() == current.getEpoch() + 1,
-        "epoch %d of %s does not follow epoch %d",
-        row.getEpoch(),
-        row.getScope(),
-        current.getEpoch());
-    checkInvariant(
-        origin.equals(primary) || row.getSite().equals(origin) || row.getSite().equals(primary),
-        "replica %s granted %s to %s",
-        origin,
-        row.getScope(),
-        row.getSite());
-    context.tables().put(LeaseView.ROWS, Key.of(row.getScope()), row);
-    if (!row.getHomeSite().isEmpty()) {
-      context.tables().put(LeaseView.LOANS, Key.of(row.getScope()), row.getScope());
-    } else if (!current.getHomeSite().isEmpty()) {
-      context.tables().delete(LeaseView.LOANS, Key.of(row.getScope()));
-    }
-  }
-
-  /** Removes the row of a review that follows its source branch's lease again. */
-  public static void deleteReviewRow(ChangeContext context, int number) {
-    Key key = Key.of(Scopes.ofReview(number));
-    context.tables().delete(LeaseView.ROWS, key);
-    context.tables().delete(LeaseView.LOANS, key);
-  }
-
-  public static void applyPin(ChangeContext context, LeasePin pin) {
-    context.checkFromPrimary("a lease pin");
-    if (pin.getSite().isEmpty()) {
-      context.tables().delete(LeaseView.PINS, Key.of(pin.getScope()));
-    } else {
-      context.tables().put(LeaseView.PINS, Key.of(pin.getScope()), pin);
-    }
-  }
-
   private static void transferLoan(CommandContext context, String scope, String site) {
     ScopeQueries.findBranchReview(context.view(), scope)
         .filter(review -> !review.hasLoan())
         .ifPresent(review -> ReviewLoans.startLoan(context, review));
     String homeSite =
         context.view().leases().findLoan(scope).map(Lease::getHomeSite).orElse(context.site());
-    setRow(
+    LeaseRows.setRow(
         context,
         Lease.newBuilder()
             .setScope(scope)

@@ -80,7 +80,7 @@ public final class Placement {
     if (!context.view().isPrimary()) {
       Leases.release(context, scope);
     } else if (move.get().owner().equals(context.site())) {
-      Leases.setRow(context, scope, move.get().target());
+      LeaseRows.setRow(context, scope, move.get().target());
     } else {
       Leases.recall(context, scope);
     }

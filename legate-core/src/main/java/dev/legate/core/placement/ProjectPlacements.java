@@ -21,7 +21,7 @@ import dev.legate.core.proto.ProjectPlacement.State;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
-import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.review.ReviewShardIndexes;
 import dev.legate.core.stream.LogRetention;
 import java.util.List;
 
@@ -157,7 +157,7 @@ public final class ProjectPlacements {
   private static void setIndexed(MutableTables project, boolean indexed) {
     LogRetention.setIndexed(project, indexed);
     RequestTable.setIndexed(project, indexed);
-    ReviewStateMachine.setIndexed(project, indexed);
+    ReviewShardIndexes.setIndexed(project, indexed);
   }
 
   private static void putPlacement(MutableTables shard, ProjectPlacement placement) {

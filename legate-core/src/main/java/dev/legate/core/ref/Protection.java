@@ -4,8 +4,8 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.LeaseView;
-import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -49,7 +49,7 @@ public final class Protection {
     // The row keeps the matching names here when a wider scope is granted later.
     if (!pattern.isForTags()
         && context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
-      Leases.setRow(context, pattern.getEnclosingScope(), context.site());
+      LeaseRows.setRow(context, pattern.getEnclosingScope(), context.site());
     }
     context.emit(
         Change.newBuilder()

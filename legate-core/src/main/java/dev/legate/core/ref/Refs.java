@@ -11,7 +11,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
-import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProjectState;
@@ -62,7 +62,7 @@ public final class Refs {
                     .setLeaseEpoch(lease.getEpoch())));
     // Without a row of its own, the branch would move silently with an enclosing scope.
     if (RefNames.isBranch(name) && !lease.getScope().equals(name)) {
-      Leases.setRow(context, name, context.site());
+      LeaseRows.setRow(context, name, context.site());
     }
   }
 

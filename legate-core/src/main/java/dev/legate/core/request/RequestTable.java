@@ -62,6 +62,23 @@ public final class RequestTable {
     return earlier;
   }
 
+  /**
+   * Returns the result of the request's record, or else {@code ATTEMPT_UNANSWERED} if an attempt is
+   * outstanding, or else the default instance.
+   */
+  public static CommandResult getProgress(ProjectView project, Command command) {
+    return project
+        .log()
+        .findResult(command.getRequestId())
+        .or(() ->
+            project
+                .requests()
+                .findUnanswered(command)
+                .map(RequestView::toRefusal)
+                .map(refusal -> CommandResult.newBuilder().setRefusal(refusal).build()))
+        .orElse(CommandResult.getDefaultInstance());
+  }
+
   /** Returns false if the site-local write of {@code command} is applied already. */
   public boolean admitLocalWrite(Command command) {
     if (!RepeatableIds.isRepeatable(command.getRequestId())) {

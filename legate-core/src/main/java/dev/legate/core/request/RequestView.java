@@ -7,16 +7,13 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Attempt;
-import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandOrBuilder;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.PushOutcome;
 import dev.legate.core.proto.PushPart;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.TruncatedGeneration;
-import dev.legate.core.stream.LogView;
 import java.util.Optional;
 
 /**
@@ -53,19 +50,6 @@ public final class RequestView {
   /** Returns the attempt of the request of {@code command} that may take effect at another site. */
   public Optional<Attempt> findUnanswered(CommandOrBuilder command) {
     return findRow(RowKeys.ofUnanswered(command)).map(RequestRow::getUnanswered);
-  }
-
-  /**
-   * Returns the result of the request's record, or else {@code ATTEMPT_UNANSWERED} if an attempt is
-   * outstanding, or else the default instance.
-   */
-  public CommandResult getProgress(Command command) {
-    return new LogView(tables)
-        .findResult(command.getRequestId())
-        .or(() ->
-            findUnanswered(command)
-                .map(attempt -> CommandResult.newBuilder().setRefusal(toRefusal(attempt)).build()))
-        .orElse(CommandResult.getDefaultInstance());
   }
 
   /** Returns what all copies have done of the push that {@code command} is a part of. */

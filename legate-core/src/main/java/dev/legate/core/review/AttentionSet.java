@@ -49,7 +49,7 @@ final class AttentionSet {
 
   void emitChanges() {
     for (Attention entry : changesByUserId.values()) {
-      ReviewChanges.emit(context, number, ReviewChange.newBuilder().setAttention(entry));
+      ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setAttention(entry));
     }
   }
 

@@ -42,11 +42,6 @@ final class AutoMerges {
     ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_ENABLED, "");
   }
 
-  static boolean isQueueUpdate(CommandContext context, int number) {
-    return context.command().getReview().getNumber() == number
-        && context.command().getReview().getAdvanceHead().hasAutoMerge();
-  }
-
   /** Precedes each merge attempt, so that {@link #cancelAll} knows whether one can be in flight. */
   static void submit(CommandContext context, Review review, WriteStamp stamp) {
     AutoMerge request = requireActive(context, review, context.site(), stamp.getSequence());
@@ -112,7 +107,7 @@ final class AutoMerges {
   }
 
   private static void emit(CommandContext context, Review review, AutoMerge.Builder request) {
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context, review.getNumber(), ReviewChange.newBuilder().setAutoMerge(request));
   }
 }

@@ -79,7 +79,7 @@ final class BranchReviews {
   static void renameBranch(CommandContext context, String oldName, String newName) {
     ReviewView view = new ReviewView(context.view());
     List<Review> reviews = new ArrayList<>(view.listOpenBySource(oldName));
-    reviews.forEach(ReviewLoans::requireNoLoan);
+    reviews.forEach(Reviews::requireNoLoan);
     reviews.addAll(view.listOpenByTarget(oldName));
     List<String> foreignScopes =
         reviews.stream()

@@ -129,7 +129,7 @@ final class CommentHandler {
             .setResolved(resolved)
             .setUser(actor)
             .setStamp(WriteStamps.create(context));
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context, review.getNumber(), ReviewChange.newBuilder().setResolution(resolution));
   }
 
@@ -245,7 +245,7 @@ final class CommentHandler {
 
   @CanIgnoreReturnValue
   private long emitComment(Comment.Builder comment) {
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context, comment.getReviewNumber(), ReviewChange.newBuilder().setComment(comment));
     return comment.getId();
   }

@@ -78,7 +78,7 @@ public final class Releases {
           .setAuthor(Reviews.toUser(context.actor()))
           .setCreated(release.getUpdated());
     }
-    ReviewChanges.emit(context, 0, ReviewChange.newBuilder().setRelease(release));
+    ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setRelease(release));
     context.result().addReviewsBuilder().addCreatedIds(release.getId());
   }
 
@@ -86,7 +86,8 @@ public final class Releases {
     long id = release.getId();
     if (tables
         .find(ReviewTables.RELEASES, Key.of(id))
-        .filter(stored -> WriteStamps.ORDER.compare(stored.getUpdated(), release.getUpdated()) > 0)
+        .filter(
+            stored -> StampOrder.ASCENDING.compare(stored.getUpdated(), release.getUpdated()) > 0)
         .isPresent()) {
       return;
     }

@@ -3,7 +3,6 @@ package dev.legate.core.review;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
-import dev.legate.core.CommandContext;
 import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
@@ -11,10 +10,9 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
-import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
@@ -43,10 +41,6 @@ final class ReviewChanges {
     this.tables = context.tables();
     this.view = new ReviewView(context.view());
     this.number = number;
-  }
-
-  static void emit(CommandContext context, int number, ReviewChange.Builder change) {
-    context.emit(Change.newBuilder().setReview(change.setNumber(number)));
   }
 
   /** Returns the site that may edit {@code comment}. The primary succeeds a retired site. */
@@ -112,7 +106,7 @@ final class ReviewChanges {
     if (previous.filter(Review::hasLoan).isPresent()
         && !review.hasLoan()
         && !review.getDetached()) {
-      Leases.deleteReviewRow(context, number);
+      LeaseRows.deleteReviewRow(context, number);
     }
     updateIndex(
         previous.map(ReviewIndex::listKeys).orElse(List.of()), ReviewIndex.listKeys(review));
@@ -186,8 +180,8 @@ final class ReviewChanges {
     if (status.hasCheckRun()
         && tables
             .find(ReviewTables.CHECK_RUNS, runKey)
-            .filter(
-                stored -> WriteStamps.ORDER.compare(stored.getCreated(), status.getCreated()) > 0)
+            .filter(stored ->
+                StampOrder.ASCENDING.compare(stored.getCreated(), status.getCreated()) > 0)
             .isEmpty()) {
       tables.put(ReviewTables.CHECK_RUNS, runKey, status);
     }
@@ -242,7 +236,7 @@ final class ReviewChanges {
     Key key = Key.of(number).add(id);
     WriteStamp current =
         tables.find(table, key).map(getStamp).orElse(WriteStamp.getDefaultInstance());
-    if (WriteStamps.ORDER.compare(getStamp.apply(value), current) >= 0) {
+    if (StampOrder.ASCENDING.compare(getStamp.apply(value), current) >= 0) {
       tables.put(table, key, value);
     }
   }

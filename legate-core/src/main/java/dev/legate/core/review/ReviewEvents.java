@@ -29,7 +29,7 @@ final class ReviewEvents {
 
   /** Adds an event without changing the review, which needs no lease. */
   static void emit(CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context,
         review.getNumber(),
         ReviewChange.newBuilder().setEvent(complete(context, describe(review, kind, detail), 0)));

@@ -8,7 +8,6 @@ import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewLoan;
-import dev.legate.core.proto.ReviewOrBuilder;
 import java.util.Optional;
 
 /**
@@ -63,15 +62,6 @@ public final class ReviewLoans {
           Code.CONFLICT,
           "the source branch %s changed during the merge of review #%d"
               .formatted(review.getSourceBranch(), review.getNumber()));
-    }
-  }
-
-  static void requireNoLoan(ReviewOrBuilder review) {
-    if (review.hasLoan()) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "review #%d has a pending merge; try again when it has ended"
-              .formatted(review.getNumber()));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
-import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Review;
@@ -36,7 +36,7 @@ final class ReviewRescue {
       case UPDATE -> rescueReview(change.getUpdate().getReview());
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION, RELEASE ->
-          ReviewChanges.emit(context, change.getNumber(), change.toBuilder());
+          ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
       case ATTENTION, STATUS, AUTO_MERGE, MERGE_PREVIEW_ID, EVENT, KIND_NOT_SET -> {}
     }
   }
@@ -45,7 +45,7 @@ final class ReviewRescue {
     Optional<Review> current = view.findReview(late.getNumber());
     String notice = "recovered from the retired site " + retiredSite;
     if (current.isEmpty()) {
-      Leases.setRow(context, Scopes.ofReview(late.getNumber()), context.site());
+      LeaseRows.setRow(context, Scopes.ofReview(late.getNumber()), context.site());
       adoptVersion(late, Review.getDefaultInstance());
     } else if (isNextVersion(late, current.get())) {
       adoptVersion(late, current.get());
@@ -80,7 +80,7 @@ final class ReviewRescue {
     if (late.getState() == Review.State.MERGED) {
       review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
     }
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context,
         late.getNumber(),
         ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
@@ -99,10 +99,10 @@ final class ReviewRescue {
     Optional<Comment> current = view.findComment(late.getId());
     if (current.isPresent()
         && (current.get().getDeleted()
-            || WriteStamps.ORDER.compare(current.get().getEdited(), late.getEdited()) > 0)) {
+            || StampOrder.ASCENDING.compare(current.get().getEdited(), late.getEdited()) > 0)) {
       return;
     }
-    ReviewChanges.emit(
+    ReviewEmitter.emit(
         context,
         late.getReviewNumber(),
         ReviewChange.newBuilder().setComment(late.toBuilder().setOwnerSite(context.site())));

@@ -14,15 +14,15 @@ import java.util.function.Predicate;
  *
  * <p>Reordering commits at two sites can produce a cycle, so every walk tracks what it has visited.
  */
-final class ReviewStack {
+public final class ReviewStack {
   private final ReviewView view;
   private final Set<Integer> visitedNumbers = new HashSet<>();
 
-  ReviewStack(ReviewView view) {
+  public ReviewStack(ReviewView view) {
     this.view = view;
   }
 
-  List<Review> listAround(Review review) {
+  public List<Review> listAround(Review review) {
     List<Review> stack = listAncestors(review, _ -> true);
     int index = stack.size();
     stack.add(review);
@@ -36,7 +36,7 @@ final class ReviewStack {
     return stack;
   }
 
-  List<Review> listOpenDependencies(Review review) {
+  public List<Review> listOpenDependencies(Review review) {
     return listAncestors(
         review, parent -> Reviews.isOpen(parent) && Reviews.isSingleCommit(parent));
   }

@@ -4,10 +4,7 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.ShardView;
-import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.CommitStatus;
@@ -56,7 +53,7 @@ public final class ReviewStateMachine {
           AutoMerges.submit(context, review.get(), command.getSubmitAutoMerge());
       case CANCEL_ALL_AUTO_MERGES -> AutoMerges.cancelAll(context, review.get());
       case STORE_MERGE_PREVIEW_ID ->
-          ReviewChanges.emit(
+          ReviewEmitter.emit(
               context,
               review.get().getNumber(),
               ReviewChange.newBuilder().setMergePreviewId(command.getStoreMergePreviewId()));
@@ -90,22 +87,6 @@ public final class ReviewStateMachine {
   /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
   public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
     new ReviewRescue(context, record.getOrigin()).rescueChange(change);
-  }
-
-  /** Enters a project's reviews in the shard's indexes, or removes them from those. */
-  public static void setIndexed(MutableTables project, boolean indexed) {
-    ReviewFeed.announceIfReviewed(project);
-    boolean hasAutoMerge =
-        project
-            .findFirst(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY, ScanOrder.ASCENDING)
-            .isPresent();
-    project
-        .withProject(ShardView.SHARD_TABLES_ID)
-        .putOrDelete(
-            ReviewTables.AUTO_MERGE_PROJECTS,
-            Key.of(project.projectId()),
-            project.projectId(),
-            indexed && hasAutoMerge);
   }
 
   /** Indexes the row of a snapshot with {@code key}, if it is a request to merge when ready. */
@@ -164,14 +145,14 @@ public final class ReviewStateMachine {
         status.getCheckRunBuilder().setId(status.getId()).setStartedAtMillis(context.timeMillis());
       }
     }
-    ReviewChanges.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
+    ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
     context.result().addReviewsBuilder().addCreatedIds(status.getId());
   }
 
   private static void advanceHead(CommandContext context, Review review, AdvanceHead command) {
     ReviewWriter writer = ReviewWriter.open(context, review);
     Reviews.requireOpen(review);
-    ReviewLoans.requireNoLoan(review);
+    Reviews.requireNoLoan(review);
     Reviews.requireHead(review, command.getOldHeadId());
     if (command.hasAutoMerge()) {
       AutoMerges.requireActive(

@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 /** Reads a project's reviews, comments and commit statuses. */
 public final class ReviewView {
   private static final Comparator<Comment> COMMENT_ORDER =
-      Comparator.comparing(Comment::getCreated, WriteStamps.ORDER)
+      Comparator.comparing(Comment::getCreated, StampOrder.ASCENDING)
           .thenComparingLong(Comment::getId);
 
   private final ProjectView project;
@@ -115,16 +115,6 @@ public final class ReviewView {
         .toList();
   }
 
-  /** Returns the review with those below and above it, in the order in which they merge. */
-  public List<Review> listStack(Review review) {
-    return new ReviewStack(this).listAround(review);
-  }
-
-  /** Returns the open reviews that must merge before {@code review}, in that order. */
-  public List<Review> listOpenDependencies(Review review) {
-    return new ReviewStack(this).listOpenDependencies(review);
-  }
-
   public List<Revision> listRevisions(int number) {
     return tables.list(ReviewTables.REVISIONS, Key.of(number));
   }
@@ -147,12 +137,12 @@ public final class ReviewView {
                 "review #%d has no revision %d".formatted(review.getNumber(), revision)));
   }
 
-  /** Returns the events in {@link WriteStamps#ORDER}. */
+  /** Returns the events in {@link StampOrder#ASCENDING}. */
   public List<ReviewEvent> listEvents(int number) {
     return tables.list(ReviewTables.EVENTS, Key.of(number));
   }
 
-  /** Visits the events in {@link WriteStamps#ORDER} until the visitor returns false. */
+  /** Visits the events in {@link StampOrder#ASCENDING} until the visitor returns false. */
   public void scanEvents(int number, Predicate<ReviewEvent> visitor) {
     tables.scan(ReviewTables.EVENTS, Key.of(number), ScanOrder.ASCENDING, visitor);
   }
@@ -182,7 +172,7 @@ public final class ReviewView {
         row -> visitor.test(toHeader(row)));
   }
 
-  /** Returns the headers of the comments that are not deleted, in {@link WriteStamps#ORDER}. */
+  /** Returns the headers of the comments that are not deleted, in {@link StampOrder#ASCENDING}. */
   public List<Comment> listCommentHeaders(int number) {
     return listAllCommentHeaders(number).stream()
         .filter(comment -> !comment.getDeleted())

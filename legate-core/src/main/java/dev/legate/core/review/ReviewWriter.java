@@ -4,7 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
-import dev.legate.core.lease.Leases;
+import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -56,7 +57,7 @@ final class ReviewWriter {
       Revision.Builder revision) {
     Review.Builder review =
         defaults
-            .setNumber(context.allocateReviewNumber())
+            .setNumber(ReviewNumbers.consumeNext(context))
             .setId(context.allocateId())
             .setAuthor(Reviews.toUser(context.actor()))
             .setCreated(WriteStamps.create(context))
@@ -71,7 +72,7 @@ final class ReviewWriter {
       review.setTargetBranch(properties.getTargetBranch());
     }
     if (!Reviews.followsBranch(review)) {
-      Leases.setRow(context, Reviews.getScope(review), context.site());
+      LeaseRows.setRow(context, Reviews.getScope(review), context.site());
     }
     ReviewWriter writer = new ReviewWriter(context, Review.getDefaultInstance(), review);
     writer.requireValidTarget();
@@ -82,12 +83,11 @@ final class ReviewWriter {
 
   void addRevision(Revision.Builder revision) {
     Reviews.requireOpen(review);
-    ReviewLoans.requireNoLoan(review);
+    Reviews.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
     review
         .setMergeEpoch(
-            review.getMergeEpoch()
-                + (AutoMerges.isQueueUpdate(context, review.getNumber()) ? 0 : 1))
+            review.getMergeEpoch() + (isQueueUpdate(context, review.getNumber()) ? 0 : 1))
         .setCurrentRevision(
             revision
                 .setNumber(number)
@@ -207,7 +207,7 @@ final class ReviewWriter {
       for (ReviewEvent.Builder event : events) {
         update.addEvents(ReviewEvents.complete(context, event, update.getEventsCount()));
       }
-      ReviewChanges.emit(context, review.getNumber(), ReviewChange.newBuilder().setUpdate(update));
+      ReviewEmitter.emit(context, review.getNumber(), ReviewChange.newBuilder().setUpdate(update));
     }
     attention.emitChanges();
     return addResult(context, review).setOutcome(outcome);
@@ -431,5 +431,10 @@ final class ReviewWriter {
 
   private void addEvent(Kind kind, String detail) {
     events.add(ReviewEvents.describe(review, kind, detail));
+  }
+
+  static boolean isQueueUpdate(CommandContext context, int number) {
+    return context.command().getReview().getNumber() == number
+        && context.command().getReview().getAdvanceHead().hasAutoMerge();
   }
 }

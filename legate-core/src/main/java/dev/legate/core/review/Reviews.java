@@ -106,4 +106,13 @@ public final class Reviews {
   static ReviewUser toUser(Actor actor) {
     return ReviewUser.newBuilder().setId(actor.getUserId()).setLogin(actor.getLogin()).build();
   }
+
+  static void requireNoLoan(ReviewOrBuilder review) {
+    if (review.hasLoan()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "review #%d has a pending merge; try again when it has ended"
+              .formatted(review.getNumber()));
+    }
+  }
 }

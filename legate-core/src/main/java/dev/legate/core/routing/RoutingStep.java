@@ -38,6 +38,6 @@ public sealed interface RoutingStep {
   /** Has {@code callee} close the attempt, and applies the records that its reply names. */
   record Cancel(String callee, String attemptId) implements Action {}
 
-  /** Reads {@link dev.legate.core.request.RequestView#getProgress}. */
+  /** Reads {@link dev.legate.core.request.RequestTable#getProgress}. */
   record ReadProgress(boolean linearizable) implements Action {}
 }

@@ -15,7 +15,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
-import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.review.ReviewShardIndexes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class LogRetention {
     if (new ProjectView(tables, site).exists()) {
       requireDelivered(new ProjectView(tables, site));
       setIndexed(tables, false);
-      ReviewStateMachine.setIndexed(tables, false);
+      ReviewShardIndexes.setIndexed(tables, false);
       // From here on the project does not exist, however many of its keys remain.
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
     }

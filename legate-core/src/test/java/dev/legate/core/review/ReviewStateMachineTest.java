@@ -108,7 +108,7 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     assertThat(result.getReviewsList())
         .extracting(ReviewResult::getOutcome)
         .containsExactly(Outcome.UNCHANGED, Outcome.CREATED);
-    assertThat(reviews.listStack(reviews.getReview(parent)))
+    assertThat(new ReviewStack(reviews).listAround(reviews.getReview(parent)))
         .extracting(Reviews::getHeadId)
         .containsExactly(formatId(3), formatId(4));
   }

@@ -15,6 +15,7 @@ import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.routing.Routing;
 import dev.legate.core.routing.RoutingStep;
 import dev.legate.federation.SiteMethod;
@@ -191,7 +192,7 @@ public final class CommandRouter {
   }
 
   private CommandResult readProgress(Command command, boolean linearizable) {
-    Function<ProjectView, CommandResult> query = view -> view.requests().getProgress(command);
+    Function<ProjectView, CommandResult> query = view -> RequestTable.getProgress(view, command);
     try {
       return linearizable
           ? site.read(command.getProjectId(), query)

@@ -7,6 +7,7 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
@@ -64,7 +65,7 @@ final class HeadUpdater {
   private static ObjectId requireNewTargetTip(ReviewSnapshot snapshot, Review review)
       throws IOException {
     if (Reviews.isSingleCommit(review)
-        && !snapshot.reviews().listOpenDependencies(review).isEmpty()) {
+        && !new ReviewStack(snapshot.reviews()).listOpenDependencies(review).isEmpty()) {
       throw new RefusedException(
           Code.INVALID, "the reviews below #%d must merge first".formatted(review.getNumber()));
     }

@@ -8,7 +8,7 @@ import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeBlocker.Kind;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.WriteStamps;
+import dev.legate.core.review.StampOrder;
 import dev.legate.federation.Federation;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.StatusService;
@@ -48,7 +48,7 @@ record MergeQueue(
         .map(AutoMerge::getStamp)
         .noneMatch(stamp ->
             federation.isConnected(stamp.getSite())
-                && WriteStamps.ORDER.compare(stamp, request.getStamp()) < 0)) {
+                && StampOrder.ASCENDING.compare(stamp, request.getStamp()) < 0)) {
       return false;
     }
     Set<Kind> blockerKinds = listBlockerKinds(review);

@@ -19,6 +19,7 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
@@ -120,7 +121,7 @@ public final class MergeService {
             snapshot -> {
               Review review = snapshot.reviews().getReview(number);
               Reviews.requireExpectedRevision(review, options);
-              List<Review> below = snapshot.reviews().listOpenDependencies(review);
+              List<Review> below = new ReviewStack(snapshot.reviews()).listOpenDependencies(review);
               if (!below.isEmpty()) {
                 if (!expectedStack.isEmpty() && !expectedStack.equals(describeStack(below))) {
                   throw new RefusedException(

@@ -6,6 +6,7 @@ import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.ReviewStack;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
@@ -28,7 +29,8 @@ final class StackChecker {
   List<MergeBlocker> listBlockers(
       MergeChecker checker, ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
-    List<Review> stack = new ArrayList<>(snapshot.reviews().listOpenDependencies(review));
+    List<Review> stack =
+        new ArrayList<>(new ReviewStack(snapshot.reviews()).listOpenDependencies(review));
     for (Review below : stack) {
       List<MergeBlocker> blockers =
           checker.checkMerge(snapshot, project, below).listBlockersExceptDependency();

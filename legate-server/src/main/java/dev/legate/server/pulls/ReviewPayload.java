@@ -11,7 +11,7 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.WriteStamps;
+import dev.legate.core.review.StampOrder;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.repository.CommitJson;
 import java.io.IOException;
@@ -60,7 +60,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
             .filter(header ->
                 header.getVerdict() != Verdict.NO_VERDICT
                     && header.getAuthor().getLogin().equals(dismissal.getDetail())
-                    && WriteStamps.ORDER.compare(header.getCreated(), dismissal.getStamp()) < 0)
+                    && StampOrder.ASCENDING.compare(header.getCreated(), dismissal.getStamp()) < 0)
             .findFirst()
             .orElseThrow();
     putComment("dismissed", context.reviews().loadBody(summary));

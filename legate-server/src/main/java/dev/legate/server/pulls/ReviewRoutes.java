@@ -14,6 +14,7 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.CommentThread;
+import dev.legate.core.review.ReviewStack;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.HttpError;
@@ -99,7 +100,7 @@ public final class ReviewRoutes {
 
   private static void listStack(RequestContext request, RenderContext context) {
     request.respondPage(
-        context.reviews().listStack(context.getReview(request)),
+        new ReviewStack(context.reviews()).listAround(context.getReview(request)),
         review -> ReviewJson.renderSummary(context.links(), review));
   }
 

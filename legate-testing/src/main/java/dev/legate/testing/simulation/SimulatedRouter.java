@@ -5,6 +5,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.routing.Routing;
 import dev.legate.core.routing.RoutingStep;
 import dev.legate.core.stream.VersionVectors;
@@ -113,7 +114,8 @@ final class SimulatedRouter implements Routing.Environment {
       case RoutingStep.Submit submit -> next.accept(execute(submit.command().toBuilder()));
       // The site has yet to notice any cut.
       case RoutingStep.RequireLink _ -> next.accept(DONE);
-      case RoutingStep.ReadProgress _ -> next.accept(site.view().requests().getProgress(command));
+      case RoutingStep.ReadProgress _ ->
+          next.accept(RequestTable.getProgress(site.view(), command));
       case RoutingStep.Prepare prepare -> {
         if (site.view().isPrimary()) {
           prepare

@@ -9,6 +9,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +63,26 @@ class ArchitectureTest {
         .haveNameMatching(
             "java\\.(io\\.(RandomAccess)?File|net\\.\\w*(Socket|Inet)|lang\\.(Thread|Process)).*")
         .check(CLASSES);
+  }
+
+  @Test
+  void coreFilesFormNoCycle() {
+    SliceAssignment files =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getName().matches("dev[.]legate[.]core[.](?!proto[.]).*")
+                ? SliceIdentifier.of(type.getName().replaceFirst("[$].*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "the files of legate-core";
+          }
+        };
+
+    SlicesRuleDefinition.slices().assignedFrom(files).should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -5,7 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.WriteStamps;
+import dev.legate.core.review.StampOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,7 +38,7 @@ public sealed interface TimelineItem permits TimelineItem.Message, EventView, Th
   static List<TimelineItem> mergeItems(
       List<ReviewEvent> events, List<Comment> comments, List<ThreadView> threads) {
     ListMultimap<WriteStamp, TimelineItem> published =
-        MultimapBuilder.treeKeys(WriteStamps.ORDER).arrayListValues().build();
+        MultimapBuilder.treeKeys(StampOrder.ASCENDING).arrayListValues().build();
     List<TimelineItem> drafts = new ArrayList<>();
     events.forEach(event -> published.put(event.getStamp(), EventView.of(event)));
     comments.stream()
