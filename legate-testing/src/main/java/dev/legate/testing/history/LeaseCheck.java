@@ -52,7 +52,9 @@ final class LeaseCheck extends Check {
   private void checkRow(LeaseTable table, Row row) {
     String project = table.project();
     // The pin of a personal scope follows its user, and leaves the existing branches behind.
-    boolean isBranch = !history.getReferenceState(project).getHistory(row.scope()).isEmpty();
+    ProjectState state = history.getReferenceState(project);
+    boolean isBranch =
+        state.refs().containsKey(row.scope()) || !state.getHistory(row.scope()).isEmpty();
     String expectedOwner =
         sites.stream()
             .filter(site -> LeaseMoves.covers("refs/heads/" + site, row.scope()))
