@@ -16,8 +16,12 @@ import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -32,11 +36,12 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
       ProjectView staleView,
       Supplier<ObjectReader> readers,
       List<RefUpdate> updates) {
+    Set<String> unreachableSites = findUnreachableSites(push, staleView, updates);
     long userId = push.access().principal().id();
     if (updates.stream()
         .noneMatch(update ->
             Redirects.find(staleView, userId, update.getName()).isPresent()
-                || startsRedirect(push, staleView, update))) {
+                || startsRedirect(staleView, update, unreachableSites))) {
       return updates;
     }
     try (ProjectHandle project = cluster.read(staleView.projectId())) {
@@ -48,6 +53,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
               resolveName(
                   new PushAlternatives(push, project.view(), readers, federation.site()),
                   update,
+                  unreachableSites,
                   changes));
         } catch (RefusedException e) {
           push.report().reject(update.getName(), e.getRefusal().getMessage());
@@ -59,7 +65,10 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
   }
 
   private RefUpdate resolveName(
-      PushAlternatives alternatives, RefUpdate update, LocalWrite.Builder changes) {
+      PushAlternatives alternatives,
+      RefUpdate update,
+      Set<String> unreachableSites,
+      LocalWrite.Builder changes) {
     IncomingPush push = alternatives.push();
     ProjectView view = alternatives.view();
     long userId = push.access().principal().id();
@@ -75,7 +84,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
         return redirectUpdate(alternatives, update, actual.get());
       }
     }
-    if (!startsRedirect(push, view, update)) {
+    if (!startsRedirect(view, update, unreachableSites)) {
       return update;
     }
     String actualName =
@@ -86,14 +95,53 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     return redirected;
   }
 
-  private boolean startsRedirect(IncomingPush push, ProjectView view, RefUpdate update) {
-    return isCreation(update)
-        && !federation.sites().stream().allMatch(federation::isConnected)
-        && canReportRedirect(push)
-        && view.refs().find(update.getName()).isEmpty()
-        && !view.isProtected(update.getName())
-        && !new DelegationView(cluster.catalog().tables())
-            .listRequiredSites(view, update.getName()).stream().allMatch(federation::isConnected)
+  private boolean startsRedirect(ProjectView view, RefUpdate update, Set<String> unreachableSites) {
+    return !unreachableSites.isEmpty()
+        && isCreation(update)
+        && !Collections.disjoint(listRequiredSites(view, update), unreachableSites);
+  }
+
+  /**
+   * Returns the sites that the creations need and cannot reach, or none unless redirects are on.
+   */
+  private Set<String> findUnreachableSites(
+      IncomingPush push, ProjectView view, List<RefUpdate> updates) {
+    Map<String, String> refNamesBySite = new TreeMap<>();
+    updates.stream()
+        .filter(PushRedirector::isCreation)
+        .forEach(update ->
+            listRequiredSites(view, update)
+                .forEach(site -> refNamesBySite.put(site, update.getName())));
+    refNamesBySite.remove(federation.site());
+    if (refNamesBySite.isEmpty() || !isRequested(push)) {
+      return Set.of();
+    }
+    refNamesBySite
+        .entrySet()
+        .removeIf(entry -> probeSite(entry.getKey(), view.projectId(), entry.getValue()));
+    return refNamesBySite.keySet();
+  }
+
+  /** A round trip, because the link's state misses the first seconds of a cut. */
+  private boolean probeSite(String site, long projectId, String refName) {
+    try {
+      federation.synchronize(site, projectId, refName);
+      return true;
+    } catch (RefusedException | OutcomeUnknownException e) {
+      return false;
+    }
+  }
+
+  /** Returns none for a name that is never redirected. */
+  private Set<String> listRequiredSites(ProjectView view, RefUpdate creation) {
+    String name = creation.getName();
+    return !view.exists() || view.refs().find(name).isPresent() || view.isProtected(name)
+        ? Set.of()
+        : new DelegationView(cluster.catalog().tables()).listRequiredSites(view, name);
+  }
+
+  private boolean isRequested(IncomingPush push) {
+    return canReportRedirect(push)
         && (push.request().options().contains(OPTION) || settings.isEnabled(push.access()));
   }
 

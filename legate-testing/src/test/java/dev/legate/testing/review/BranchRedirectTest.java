@@ -66,6 +66,15 @@ class BranchRedirectTest {
   }
 
   @Test
+  void redirectAppliesBeforeTheCutIsDetected() {
+    fixture.cluster.cutLink();
+
+    git.run("push", "-o", "redirect", "origin", "main:topic");
+
+    assertThat(git.listRemoteRefs("origin")).containsKey(ACTUAL_REF);
+  }
+
+  @Test
   void settingAppliesDuringACutButNotToProtectedOrOwnedNames() {
     api.put(fixture.project.apiPath("/branches/stable/protection"), Map.of());
     fixture.cluster.cutLinkAndAwaitDetection();
