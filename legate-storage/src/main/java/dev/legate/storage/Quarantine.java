@@ -23,6 +23,11 @@ public final class Quarantine implements AutoCloseable {
     this.requirements = requirements;
   }
 
+  /** Refuses the push if it contains a blob above {@code maxBytes}. */
+  public void checkBlobSizes(long maxBytes) {
+    pack.checkBlobSizes(maxBytes);
+  }
+
   /** Reads the pushed objects and the project's store. */
   public ObjectReader newReader() {
     return source.newReader(pack);

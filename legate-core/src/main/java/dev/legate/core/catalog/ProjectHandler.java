@@ -64,6 +64,9 @@ final class ProjectHandler {
     if (update.hasTopics()) {
       project.clearTopics().addAllTopics(update.getTopics().getNamesList());
     }
+    if (update.hasMaxBlobBytes()) {
+      project.setMaxBlobBytes(update.getMaxBlobBytes());
+    }
     updateMergeMethods(project, update);
     if (update.hasLifecycle()) {
       checkTransition(previous, update.getLifecycle());
@@ -148,6 +151,9 @@ final class ProjectHandler {
           Code.INVALID, "a project has at most %d topics".formatted(MAX_TOPIC_COUNT));
     }
     project.getTopicsList().forEach(CatalogNames::checkTopic);
+    if (project.getMaxBlobBytes() < 0) {
+      throw new RefusedException(Code.INVALID, "max_blob_bytes must not be negative");
+    }
     if (project.getMergeCommitDisabled()
         && project.getSquashDisabled()
         && project.getRebaseDisabled()) {

@@ -175,6 +175,7 @@ public final class GitHubJson {
             .put("private", isPrivate)
             .put("visibility", isPrivate ? "private" : "internal")
             .put("archived", project.getLifecycle() == Project.Lifecycle.ARCHIVED)
+            .put("max_blob_bytes", project.getMaxBlobBytes())
             .put("allow_merge_commit", !project.getMergeCommitDisabled())
             .put("allow_squash_merge", !project.getSquashDisabled())
             .put("allow_rebase_merge", !project.getRebaseDisabled())

@@ -38,6 +38,7 @@ final class ProjectRoutes {
       @Nullable Boolean allowMergeCommit,
       @Nullable Boolean allowSquashMerge,
       @Nullable Boolean allowRebaseMerge,
+      @Nullable Long maxBlobBytes,
       boolean autoInit) {
 
     /** Nothing is readable without credentials, so GitHub's "public" means internal. */
@@ -106,6 +107,7 @@ final class ProjectRoutes {
             .setDescription(nullToEmpty(body.description()))
             .setVisibility(body.resolveVisibility().orElse(Project.Visibility.PRIVATE))
             .setDefaultBranch(nullToEmpty(body.defaultBranch()))
+            .setMaxBlobBytes(requireNonNullElse(body.maxBlobBytes(), 0L))
             .setMergeCommitDisabled(Boolean.FALSE.equals(body.allowMergeCommit()))
             .setSquashDisabled(Boolean.FALSE.equals(body.allowSquashMerge()))
             .setRebaseDisabled(Boolean.FALSE.equals(body.allowRebaseMerge()))
@@ -124,6 +126,7 @@ final class ProjectRoutes {
     Optional.ofNullable(body.allowMergeCommit()).ifPresent(update::setAllowMergeCommit);
     Optional.ofNullable(body.allowSquashMerge()).ifPresent(update::setAllowSquash);
     Optional.ofNullable(body.allowRebaseMerge()).ifPresent(update::setAllowRebase);
+    Optional.ofNullable(body.maxBlobBytes()).ifPresent(update::setMaxBlobBytes);
     body.resolveVisibility().ifPresent(update::setVisibility);
     Project project =
         body.archived() == null

@@ -179,6 +179,10 @@ public final class PushService {
     PushRequest request = push.request();
     List<ObjectId> tips = request.listTips();
     try (Quarantine quarantine = tips.isEmpty() ? null : project.objects().ingest(pack, tips)) {
+      long maxBlobBytes = push.access().project().getMaxBlobBytes();
+      if (quarantine != null && maxBlobBytes > 0) {
+        quarantine.checkBlobSizes(maxBlobBytes);
+      }
       Supplier<ObjectReader> readers =
           quarantine == null ? project.objects()::newReader : quarantine::newReader;
       List<RefUpdate> updates;

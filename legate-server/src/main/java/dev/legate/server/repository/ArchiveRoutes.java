@@ -4,14 +4,15 @@ import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Routes;
-import dev.legate.storage.admission.Reservation;
-import io.javalin.http.Context;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveOutputStream;
@@ -21,6 +22,7 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.UnixStat;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.apache.commons.compress.archivers.zip.ZipEncoding;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
@@ -37,13 +39,31 @@ final class ArchiveRoutes {
   /** The heap that an entry takes until the ZIP file's central directory is written. */
   private static final int ZIP_ENTRY_BYTES = 600;
 
-  private static final int MAX_LINK_BYTES = 4096;
+  private static final int MAX_PATH_BYTES = 4096;
 
   /** {@code content} is null for a directory. */
   private record Entry(String path, int mode, Instant time, @Nullable ObjectLoader content) {}
 
   private interface EntryWriter {
     void writeEntry(Entry entry) throws IOException;
+  }
+
+  /** Truncates long names itself, because the library needs time quadratic in their length. */
+  private static final class TarHeader extends TarArchiveEntry {
+    TarHeader(String path, byte type) {
+      super(path, type);
+    }
+
+    @Override
+    public void writeEntryHeader(byte[] buffer, ZipEncoding encoding, boolean starMode)
+        throws IOException {
+      String path = getName();
+      // The preceding PAX header has the whole names.
+      setName(Ascii.truncate(path, NAMELEN, ""));
+      setLinkName(Ascii.truncate(getLinkName(), NAMELEN, ""));
+      super.writeEntryHeader(buffer, encoding, starMode);
+      setName(path);
+    }
   }
 
   private ArchiveRoutes() {}
@@ -56,7 +76,9 @@ final class ArchiveRoutes {
   }
 
   private static void sendTarball(RepositoryRequest request) throws IOException {
-    RevCommit commit = startResponse(request, "application/x-gzip", ".tar.gz");
+    RevCommit commit = resolveCommit(request);
+    checkLimits(request, commit, _ -> {});
+    startResponse(request, commit, "application/x-gzip", ".tar.gz");
     var tar =
         new TarArchiveOutputStream(
             new GZIPOutputStream(request.context().openBinaryResponse()), UTF_8.name());
@@ -70,12 +92,14 @@ final class ArchiveRoutes {
           TarArchiveEntry header;
           if (content != null
               && FileMode.SYMLINK.equals(entry.mode())
-              && content.getSize() <= MAX_LINK_BYTES) {
-            header = new TarArchiveEntry(entry.path(), TarConstants.LF_SYMLINK);
-            header.setLinkName(new String(content.getCachedBytes(MAX_LINK_BYTES), UTF_8));
+              && content.getSize() <= MAX_PATH_BYTES) {
+            header = new TarHeader(entry.path(), TarConstants.LF_SYMLINK);
+            header.setLinkName(new String(content.getCachedBytes(MAX_PATH_BYTES), UTF_8));
             content = null;
           } else {
-            header = new TarArchiveEntry(entry.path());
+            header =
+                new TarHeader(
+                    entry.path(), content == null ? TarConstants.LF_DIR : TarConstants.LF_NORMAL);
             header.setSize(content == null ? 0 : content.getSize());
           }
           header.setMode(entry.mode() & UnixStat.PERM_MASK);
@@ -87,14 +111,17 @@ final class ArchiveRoutes {
   }
 
   private static void sendZipball(RepositoryRequest request) throws IOException {
-    RevCommit commit = startResponse(request, "application/zip", ".zip");
-    Reservation directory = request.context().task().newReservation();
+    RevCommit commit = resolveCommit(request);
+    LongAdder directoryBytes = new LongAdder();
+    checkLimits(
+        request, commit, pathLength -> directoryBytes.add(ZIP_ENTRY_BYTES + 2L * pathLength));
+    request.context().task().newReservation().add(directoryBytes.sum());
+    startResponse(request, commit, "application/zip", ".zip");
     var zip = new ZipArchiveOutputStream(request.context().openBinaryResponse());
     writeEntries(
         request,
         commit,
         entry -> {
-          directory.add(ZIP_ENTRY_BYTES + 2L * entry.path().length());
           var header = new ZipArchiveEntry(entry.path());
           header.setUnixMode(entry.mode());
           header.setTime(FileTime.from(entry.time()));
@@ -104,17 +131,41 @@ final class ArchiveRoutes {
     zip.close();
   }
 
-  private static RevCommit startResponse(
-      RepositoryRequest request, String mediaType, String extension) throws IOException {
-    Context http = request.context().http();
-    ObjectId commitId =
-        request.resolveCommit(http.pathParamMap().getOrDefault("ref", Constants.HEAD)).id();
-    http.contentType(mediaType)
+  private static RevCommit resolveCommit(RepositoryRequest request) throws IOException {
+    String revision = request.context().http().pathParamMap().getOrDefault("ref", Constants.HEAD);
+    return request.repository().parseCommit(request.resolveCommit(revision).id());
+  }
+
+  /** Walks the tree before the response begins, so that a refusal reaches the client. */
+  private static void checkLimits(
+      RepositoryRequest request, RevCommit commit, IntConsumer pathLengthVisitor)
+      throws IOException {
+    request.context().task().getWorkingSet().assumeStreaming();
+    try (TreeWalk walk = new TreeWalk(request.repository())) {
+      walk.addTree(commit.getTree());
+      for (int entryCount = 0; walk.next(); entryCount++) {
+        if (entryCount == MAX_ENTRY_COUNT || walk.getPathLength() > MAX_PATH_BYTES) {
+          throw HttpError.invalid(
+              "An archive has at most %d paths of at most %d bytes"
+                  .formatted(MAX_ENTRY_COUNT, MAX_PATH_BYTES));
+        }
+        pathLengthVisitor.accept(walk.getPathLength());
+        if (walk.isSubtree()) {
+          walk.enterSubtree();
+        }
+      }
+    }
+  }
+
+  private static void startResponse(
+      RepositoryRequest request, RevCommit commit, String mediaType, String extension) {
+    request
+        .context()
+        .http()
+        .contentType(mediaType)
         .header(
             "Content-Disposition",
-            "attachment; filename=" + formatName(request, commitId) + extension);
-    request.context().task().getWorkingSet().assumeStreaming();
-    return request.repository().parseCommit(commitId);
+            "attachment; filename=" + formatName(request, commit) + extension);
   }
 
   private static String formatName(RepositoryRequest request, ObjectId commitId) {
@@ -130,10 +181,7 @@ final class ArchiveRoutes {
     writer.writeEntry(new Entry(prefix, directoryMode, time, null));
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       walk.addTree(commit.getTree());
-      for (int entryCount = 0; walk.next(); entryCount++) {
-        if (entryCount == MAX_ENTRY_COUNT) {
-          throw HttpError.invalid("An archive has at most %d entries".formatted(MAX_ENTRY_COUNT));
-        }
+      while (walk.next()) {
         String path = prefix + walk.getPathString();
         FileMode mode = walk.getFileMode();
         if (mode.getObjectType() == Constants.OBJ_BLOB) {

@@ -75,6 +75,11 @@ final class FileWriteRoutes {
   private void putFile(RepositoryRequest request) throws IOException {
     FileBody body = request.context().readBody(FileBody.class);
     byte[] content = decodeContent(body);
+    long maxBytes = request.context().access().project().getMaxBlobBytes();
+    if (maxBytes > 0 && content.length > maxBytes) {
+      throw HttpError.invalid(
+          "content exceeds the project's limit of %d bytes".formatted(maxBytes));
+    }
     try (WritableQuarantine quarantine = request.project().objects().newQuarantine()) {
       ObjectId blobId = quarantine.inserter().insert(Constants.OBJ_BLOB, content);
       CommitInfo commit = commitFile(request, body, quarantine, blobId);

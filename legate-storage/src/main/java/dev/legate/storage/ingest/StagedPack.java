@@ -5,8 +5,10 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.InlineObject;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Refusal;
 import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.CorruptDataException;
@@ -67,6 +69,8 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   private final Set<ObjectId> storedBases = new LinkedHashSet<>();
   private long inflatedBytes;
+  private long largestBlobBytes;
+  private ObjectId largestBlobId = ObjectId.zeroId();
 
   public StagedPack(ObjectSource source) {
     this.source = source;
@@ -192,6 +196,19 @@ public final class StagedPack implements Pack, AutoCloseable {
     }
     object.writeRecord(objects.records, objects.addRecord(object.id()));
     inflatedBytes += size;
+    if (object.type() == Constants.OBJ_BLOB && size > largestBlobBytes) {
+      largestBlobBytes = size;
+      largestBlobId = object.id();
+    }
+  }
+
+  public void checkBlobSizes(long maxBytes) {
+    if (largestBlobBytes > maxBytes) {
+      throw new RefusedException(
+          Refusal.Code.INVALID,
+          "a file of %d bytes exceeds the project's limit of %d; see git log --raw --find-object=%s"
+              .formatted(largestBlobBytes, maxBytes, largestBlobId.name()));
+    }
   }
 
   @Nullable StagedObject find(AnyObjectId id) {
