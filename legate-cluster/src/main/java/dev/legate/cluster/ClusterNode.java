@@ -63,6 +63,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final ProjectRouter router;
   private final ProjectMoves moves;
   private final LoadReporter loadReporter;
+  private final RunningRequests runningRequests;
   private final PlacementReconciler placementReconciler;
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
@@ -95,7 +96,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     loadReporter = new LoadReporter(context, shards);
     loadReporter.register(rpcServer);
     LoadCollector loadCollector = new LoadCollector(loadReporter::tryFetchReport);
-    placementReconciler = new PlacementReconciler(context, shards);
+    runningRequests = new RunningRequests(context, shards, projectDirectory);
+    runningRequests.register(rpcServer);
+    placementReconciler = new PlacementReconciler(context, shards, runningRequests);
     administration = new NodeAdministration(this, shards);
     administration.register(rpcServer);
     new TransferService(shards).register(rpcServer);
@@ -246,11 +249,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public ProjectHandle read(long projectId) {
     loadReporter.countRequest(projectId);
+    runningRequests.addCurrentRequest(projectId);
     return router.readProject(projectId, Shard::read);
   }
 
   @Override
   public ProjectHandle readStale(long projectId) {
+    runningRequests.addCurrentRequest(projectId);
     return router.readProject(projectId, Shard::readStale);
   }
 

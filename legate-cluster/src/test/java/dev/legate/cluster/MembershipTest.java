@@ -96,6 +96,28 @@ class MembershipTest {
   }
 
   @Test
+  void shardLeavesANodeOnlyAfterItsRunningRequests() throws IOException {
+    try (TestSite site = TestSite.create(directory, ClusterConfig.defaults(), 3, "a", "b", "c")) {
+      site.write("a", 1, "key", "value");
+      NodeAddress address = site.configureSpareNode("d");
+      site.start("d");
+      NodeAdministration administration = site.getNode("a").administration();
+
+      try (var _ = site.startRequest()) {
+        assertThat(site.read("c", 1, "key")).isEqualTo("value");
+        administration.replaceNode("c", address);
+        TestSite.waitUntil(() -> countProjectReplicas(site, "a").getOrDefault("c", 0L) <= 1);
+        for (int index = 0; index < 50; index++) {
+          site.write("c", 1, "key", "value-" + index);
+          assertThat(site.read("c", 1, "key")).isEqualTo("value-" + index);
+        }
+        assertThat(countProjectReplicas(site, "a")).containsEntry("c", 1L);
+      }
+      TestSite.waitUntil(() -> site.getNode("a").listRemovedNodes().contains("c"));
+    }
+  }
+
+  @Test
   void replacesLostNode() throws IOException {
     try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
       writeProjects(site, "a");

@@ -1,5 +1,6 @@
 package dev.legate.cluster;
 
+import dev.legate.storage.admission.Task;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -44,6 +45,7 @@ final class TestSite implements AutoCloseable {
 
   private record RunningNode(ClusterNode cluster, NodeStore store, MeterRegistry meters) {}
 
+  private final Admission admission = new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry());
   private final Path directory;
   private final ClusterConfig config;
   private final CertificateAuthority authority;
@@ -151,11 +153,15 @@ final class TestSite implements AutoCloseable {
     return settings.get(node).dataDirectory();
   }
 
+  Task startRequest() {
+    return admission.startRequest("asha", 0);
+  }
+
   NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
         settings.get(node),
         StorageConfig.defaults(),
-        new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+        admission,
         new SimpleMeterRegistry());
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.storage.admission.Task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
@@ -75,6 +76,10 @@ public final class NodeStore implements AutoCloseable {
                 directory.resolve("shards", Integer.toString(shardId)),
                 resources,
                 maintenance));
+  }
+
+  public Task getCurrentTask() {
+    return resources.admission().getCurrentTask();
   }
 
   public StorageConfig config() {

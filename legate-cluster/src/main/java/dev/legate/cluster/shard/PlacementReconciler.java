@@ -28,6 +28,7 @@ public final class PlacementReconciler {
   private static final Logger logger = LoggerFactory.getLogger(PlacementReconciler.class);
   private static final int MAX_SUCCESSOR_LAG_ENTRIES = 32;
   private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RUNNING_REQUEST_TIMEOUT = Duration.ofMinutes(30);
 
   /**
    * A node that has just started is slow, and one that keeps failing should not be handed shards.
@@ -42,11 +43,14 @@ public final class PlacementReconciler {
 
   private final NodeContext context;
   private final ShardRegistry shards;
+  private final RunningRequests runningRequests;
+  private final Map<Integer, Deadline> removalDeadlines = new HashMap<>();
   private final Map<Integer, ScheduledTransfer> scheduledTransfers = new HashMap<>();
 
-  public PlacementReconciler(NodeContext context, ShardRegistry shards) {
+  public PlacementReconciler(NodeContext context, ShardRegistry shards, RunningRequests runningRequests) {
     this.context = context;
     this.shards = shards;
+    this.runningRequests = runningRequests;
   }
 
   /** Takes at most one step for each shard. */
@@ -59,6 +63,7 @@ public final class PlacementReconciler {
       Optional<ConsensusGroup> group = shard.findReplica().flatMap(Replica::findGroup);
       if (group.isEmpty() || !shard.isLeader()) {
         scheduledTransfers.remove(shard.id());
+        removalDeadlines.remove(shard.id());
         continue;
       }
       try {
@@ -140,8 +145,19 @@ public final class PlacementReconciler {
           .min(Comparator.comparing(node -> findSuccessorStatus(shardId, status, node).isPresent()))
           .ifPresent(members::remove);
     }
+    if (isUsedByLeavingMember(shardId, status, members)) {
+      return;
+    }
+    removalDeadlines.remove(shardId);
     joining.ifPresent(members::add);
     group.changeMembers(members, MEMBERSHIP_CHANGE_TIMEOUT);
+  }
+
+  /** A push or a clone would fail if its node lost the shard. Every node keeps the catalog. */
+  private boolean isUsedByLeavingMember(int shardId, MemberStatus status, List<String> remaining) {
+    return shardId != SiteCluster.METADATA_SHARD_ID
+        && !removalDeadlines.computeIfAbsent(shardId, _ -> Deadline.after(RUNNING_REQUEST_TIMEOUT)).isExpired()
+        && status.getMembersList().stream().anyMatch(node -> !remaining.contains(node) && runningRequests.isInUseAt(node, shardId));
   }
 
   private void balanceLeadership(int shardId, ConsensusGroup group, MemberStatus status)

@@ -1,13 +1,18 @@
 package dev.legate.storage.admission;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.legate.storage.admission.Task.Write;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Task} that {@link Admission} limits. */
-record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose)
-    implements Task {
+record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, List<Runnable> closeActions) implements Task {
+  AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose) {
+ this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)));
+}
+
   @Override
   public void checkpoint() {
     cpu.checkpoint();
@@ -45,8 +50,14 @@ record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, R
   }
 
   @Override
+  public void runOnClose(Runnable action) {
+    closeActions.add(action);
+  }
+
+  @Override
   public void close() {
     memory.close();
-    onClose.run();
+    closeActions.forEach(Runnable::run);
+ closeActions.clear();
   }
 }

@@ -55,6 +55,11 @@ public interface Task extends AutoCloseable {
    */
   default void beginWrite() {}
 
+  /** Runs {@code action} when this task ends, or at once if it is {@link #UNLIMITED}. */
+  default void runOnClose(Runnable action) {
+    action.run();
+  }
+
   /** Releases all memory of this task. */
   @Override
   default void close() {}
