@@ -22,6 +22,7 @@ import dev.legate.cluster.shard.PlacementReconciler;
 import dev.legate.cluster.shard.ProjectMover;
 import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.RetentionEnforcer;
+import dev.legate.cluster.shard.RunningRequests;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.shard.TransferService;
@@ -209,7 +210,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   public BackupSource createBackupSource() {
-    return new SiteBackupSource(context, shards, router);
+    return new SiteBackupSource(context, shards, router, moves);
   }
 
   public ProjectMoves getProjectMoves() {

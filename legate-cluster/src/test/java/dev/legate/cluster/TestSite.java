@@ -1,6 +1,5 @@
 package dev.legate.cluster;
 
-import dev.legate.storage.admission.Task;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -45,7 +45,8 @@ final class TestSite implements AutoCloseable {
 
   private record RunningNode(ClusterNode cluster, NodeStore store, MeterRegistry meters) {}
 
-  private final Admission admission = new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry());
+  private final Admission admission =
+      new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry());
   private final Path directory;
   private final ClusterConfig config;
   private final CertificateAuthority authority;
@@ -159,10 +160,7 @@ final class TestSite implements AutoCloseable {
 
   NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
-        settings.get(node),
-        StorageConfig.defaults(),
-        admission,
-        new SimpleMeterRegistry());
+        settings.get(node), StorageConfig.defaults(), admission, new SimpleMeterRegistry());
   }
 
   void start(String... nodes) throws IOException {

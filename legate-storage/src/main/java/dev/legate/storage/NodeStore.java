@@ -1,11 +1,11 @@
 package dev.legate.storage;
 
-import dev.legate.storage.admission.Task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;

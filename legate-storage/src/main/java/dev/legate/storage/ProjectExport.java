@@ -33,6 +33,9 @@ public final class ProjectExport implements Closeable {
     /** Called before the rows that refer to the files. */
     void copyFiles(List<StoredFile> files) throws IOException;
 
+    /** Called after those rows, because a snapshot that was taken before them omits the files. */
+    void requireFiles(List<StoredFile> files);
+
     KeyValueWriter stateRows();
 
     KeyValueWriter objectRows();
@@ -90,11 +93,11 @@ public final class ProjectExport implements Closeable {
       if (firstRound) {
         round.files.addAll(snapshot.listReferencedFiles(projectId));
       }
-      objects
-          .getManifest()
-          .getPacksList()
-          .forEach(pack -> round.files.add(PackFiles.toStoredFile(pack)));
-      sink.copyFiles(round.files.stream().filter(copiedFiles::add).toList());
+      List<StoredFile> packs =
+          objects.getManifest().getPacksList().stream().map(PackFiles::toStoredFile).toList();
+      round.files.addAll(packs);
+      List<StoredFile> newFiles = round.files.stream().filter(copiedFiles::add).toList();
+      sink.copyFiles(newFiles);
       byte[] manifestKey = objects.encodeManifestKey();
       if (firstRound) {
         copyRange(snapshot.reader(), startKey, sink.stateRows());
@@ -108,8 +111,10 @@ public final class ProjectExport implements Closeable {
         copyKeys(snapshot.reader(), round.stateKeys, sink.stateRows());
         copyKeys(objects.reader(), round.objectKeys, sink.objectRows());
       }
+      sink.requireFiles(newFiles);
       if (last) {
         sink.objectRows().put(manifestKey, objects.getManifest().toByteArray());
+        sink.requireFiles(packs);
       }
       firstRound = false;
     }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 
-/** A running site, as a backup reads it. The site keeps no state between the calls. */
+/** A running site, as a backup reads it. */
 public interface BackupSource {
   /** What a backup must copy. No project changes its shard while the plan stays equal. */
   record Plan(String site, int formatVersion, long placementEpoch, List<ShardNodes> shards) {}
@@ -13,6 +13,7 @@ public interface BackupSource {
   /** A shard, and the nodes that have a copy of it. */
   record ShardNodes(int id, List<String> nodes) {}
 
+  /** Also keeps projects from starting to move for some seconds. */
   Plan planBackup() throws IOException;
 
   /**

@@ -5,6 +5,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.backup.BackupSource.Plan;
 import dev.legate.cluster.backup.BackupSource.ShardNodes;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.proto.BackupManifest.Blob;
 import dev.legate.cluster.raft.GroupDirectory;
@@ -31,6 +32,7 @@ public final class BackupWriter {
   private static final int ATTEMPTS_PER_NODE = 3;
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
   /** A finished backup of {@code totalBytes}, of which {@code addedBytes} were new. */
   public record Result(Path manifestFile, String site, long totalBytes, long addedBytes) {}
@@ -60,6 +62,14 @@ public final class BackupWriter {
   public Result writeBackup() throws IOException {
     long startedAtMillis = System.currentTimeMillis();
     Plan plan = source.planBackup();
+    try (PeriodicTask holder = new PeriodicTask("backup-hold", HOLD_INTERVAL, source::planBackup)) {
+      holder.start();
+      return copySite(plan, startedAtMillis);
+    }
+  }
+
+  private Result copySite(Plan firstPlan, long startedAtMillis) throws IOException {
+    Plan plan = firstPlan;
     FormatVersion.requireReadable("Site " + plan.site(), plan.formatVersion());
     BackupManifest previous =
         directory

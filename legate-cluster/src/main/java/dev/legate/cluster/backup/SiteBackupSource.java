@@ -6,6 +6,7 @@ import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.cluster.topology.ProjectMoves;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -18,8 +19,11 @@ public final class SiteBackupSource implements BackupSource {
   private final NodeContext context;
   private final ShardRegistry shards;
   private final ProjectRouter router;
+  private final ProjectMoves moves;
 
-  public SiteBackupSource(NodeContext context, ShardRegistry shards, ProjectRouter router) {
+  public SiteBackupSource(
+      NodeContext context, ShardRegistry shards, ProjectRouter router, ProjectMoves moves) {
+    this.moves = moves;
     this.router = router;
     this.context = context;
     this.shards = shards;
@@ -27,6 +31,7 @@ public final class SiteBackupSource implements BackupSource {
 
   @Override
   public Plan planBackup() {
+    moves.holdMoves();
     shards.get(SiteCluster.METADATA_SHARD_ID).sync();
     context.topology().reload();
     Topology topology = router.queryAllShards(context.topology()::get);

@@ -47,7 +47,8 @@ public final class PlacementReconciler {
   private final Map<Integer, Deadline> removalDeadlines = new HashMap<>();
   private final Map<Integer, ScheduledTransfer> scheduledTransfers = new HashMap<>();
 
-  public PlacementReconciler(NodeContext context, ShardRegistry shards, RunningRequests runningRequests) {
+  public PlacementReconciler(
+      NodeContext context, ShardRegistry shards, RunningRequests runningRequests) {
     this.context = context;
     this.shards = shards;
     this.runningRequests = runningRequests;
@@ -156,8 +157,12 @@ public final class PlacementReconciler {
   /** A push or a clone would fail if its node lost the shard. Every node keeps the catalog. */
   private boolean isUsedByLeavingMember(int shardId, MemberStatus status, List<String> remaining) {
     return shardId != SiteCluster.METADATA_SHARD_ID
-        && !removalDeadlines.computeIfAbsent(shardId, _ -> Deadline.after(RUNNING_REQUEST_TIMEOUT)).isExpired()
-        && status.getMembersList().stream().anyMatch(node -> !remaining.contains(node) && runningRequests.isInUseAt(node, shardId));
+        && !removalDeadlines
+            .computeIfAbsent(shardId, _ -> Deadline.after(RUNNING_REQUEST_TIMEOUT))
+            .isExpired()
+        && status.getMembersList().stream()
+            .anyMatch(
+                node -> !remaining.contains(node) && runningRequests.isInUseAt(node, shardId));
   }
 
   private void balanceLeadership(int shardId, ConsensusGroup group, MemberStatus status)

@@ -63,11 +63,14 @@ final class ProjectImporter implements ProjectExport.Sink {
       throw new IOException(
           "Project %d gained large files just before its handover".formatted(projectId));
     }
+    Parallel.forEach(
+        files, new Semaphore(CONCURRENT_FILE_COUNT), file -> target.replicateFile(projectId, file));
+    requireFiles(files);
+  }
+
+  @Override
+  public void requireFiles(List<StoredFile> files) {
     for (List<StoredFile> batch : Lists.partition(files, FILES_PER_COMMAND)) {
-      Parallel.forEach(
-          batch,
-          new Semaphore(CONCURRENT_FILE_COUNT),
-          file -> target.replicateFile(projectId, file));
       // Naming the files makes the node outside the majority fetch them too.
       command.getObjectsBuilder().addAllFiles(batch);
       addQueuedBytes(batch.stream().mapToInt(StoredFile::getSerializedSize).sum());

@@ -61,6 +61,9 @@ public final class ProjectMover {
       finishBatch(move);
       return;
     }
+    if (ProjectMoves.isHeld(context.topology().get())) {
+      return;
+    }
     Optional<ProjectMove> batch = moves.beginBatch(move, countNextProjects(source, move));
     if (batch.isPresent()) {
       try {

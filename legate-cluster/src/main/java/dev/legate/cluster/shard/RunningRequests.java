@@ -14,7 +14,10 @@ import java.time.Duration;
 /** The projects that this node's requests use, so that a shard leaves only after those end. */
 public final class RunningRequests {
   private static final RpcMethod<Int32Value, BoolValue> IS_SHARD_IN_USE =
-      RpcMethod.unary("legate.Cluster/IsShardInUse", Int32Value.getDefaultInstance(), BoolValue.getDefaultInstance());
+      RpcMethod.unary(
+          "legate.Cluster/IsShardInUse",
+          Int32Value.getDefaultInstance(),
+          BoolValue.getDefaultInstance());
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeContext context;
@@ -41,7 +44,10 @@ public final class RunningRequests {
   /** Returns false if {@code node} does not answer. */
   boolean isInUseAt(String node, int shardId) {
     try {
-      return context.getChannel(node, NodeContext.CONTROL_CHANNEL).call(IS_SHARD_IN_USE, Int32Value.of(shardId), TIMEOUT).getValue();
+      return context
+          .getChannel(node, NodeContext.CONTROL_CHANNEL)
+          .call(IS_SHARD_IN_USE, Int32Value.of(shardId), TIMEOUT)
+          .getValue();
     } catch (RpcException | RefusedException _) {
       return false;
     }
@@ -49,6 +55,7 @@ public final class RunningRequests {
 
   private boolean isInUse(int shardId) {
     return shards.get(shardId).isServing()
-        || projectIds.elementSet().stream().anyMatch(id -> directory.getAssignment(id).shardId() == shardId);
+        || projectIds.elementSet().stream()
+            .anyMatch(id -> directory.getAssignment(id).shardId() == shardId);
   }
 }

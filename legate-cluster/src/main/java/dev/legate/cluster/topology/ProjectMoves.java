@@ -9,6 +9,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectPlacement;
 import dev.legate.core.proto.Refusal.Code;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
  */
 public final class ProjectMoves {
   private static final int MAX_ABORTED_BATCH_COUNT = 5;
+  private static final Duration HOLD_TIME = Duration.ofSeconds(20);
 
   private final SiteCluster cluster;
   private final ProjectDirectory directory;
@@ -86,6 +88,20 @@ public final class ProjectMoves {
               }
             });
     return updated.hasMove() ? Optional.of(updated.getMove()) : Optional.empty();
+  }
+
+  /** Keeps new batches from beginning for a short time. */
+  public void holdMoves() {
+    SiteTopology.update(
+        cluster,
+        Command.getDefaultInstance(),
+        topology -> topology.toBuilder().setMovesHeldAtMillis(System.currentTimeMillis()).build());
+  }
+
+  /** A wrong clock can only shorten a hold. */
+  public static boolean isHeld(Topology topology) {
+    return Math.abs(System.currentTimeMillis() - topology.getMovesHeldAtMillis())
+        < HOLD_TIME.toMillis();
   }
 
   public void beginHandover(ProjectMove batch) {

@@ -1,17 +1,19 @@
 package dev.legate.storage.admission;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.legate.storage.admission.Task.Write;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Task} that {@link Admission} limits. */
-record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, List<Runnable> closeActions) implements Task {
+record AdmittedTask(
+    CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, List<Runnable> closeActions)
+    implements Task {
   AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose) {
- this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)));
-}
+    this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)));
+  }
 
   @Override
   public void checkpoint() {
@@ -58,6 +60,6 @@ record AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, L
   public void close() {
     memory.close();
     closeActions.forEach(Runnable::run);
- closeActions.clear();
+    closeActions.clear();
   }
 }
