@@ -8,7 +8,7 @@ import java.util.Collection;
 
 /** The one timer of a node's groups. */
 final class HeartbeatTicker implements AutoCloseable {
-  private static final Duration MAX_TICK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_TICK_INTERVAL = Duration.ofMillis(25);
 
   private final Collection<RatisGroup> groups;
   private final ElectionTimeout timeout;
