@@ -76,10 +76,16 @@ final class AvailabilityCheck extends Check {
     };
   }
 
+  private boolean mayBeOnLoan(String scope, Operation<?> write) {
+    Operation<?> borrower = firstBorrowerByRef.get(write.qualify(scope));
+    int parentLength = scope.lastIndexOf('/');
+    return (borrower != null && !write.endedBefore(borrower))
+        || (parentLength > 0 && mayBeOnLoan(scope.substring(0, parentLength), write));
+  }
+
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
-    Operation<?> borrower = firstBorrowerByRef.get(write.qualify(ref));
     return LeaseMoves.covers("refs/heads/" + site, ref)
-        && (borrower == null || write.endedBefore(borrower))
+        && !mayBeOnLoan(ref, write)
         && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
   }
 }
