@@ -15,6 +15,23 @@ class BacklogTest {
   private static final int PACK_BYTES = 32 << 20;
   private static final String SENT_BYTES = "legate_stream_sent_bytes_total";
 
+  /** The receiver moves these blobs from their records into packs that several records share. */
+  @Test
+  void backlogOfInlineBlobsIsCompleteOnEveryNode() {
+    TestCluster cluster = TestCluster.shared();
+    TestUser user = cluster.createUser("asha");
+    TrackedBranch branch = new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data");
+    cluster.cutLinkAndAwaitDetection();
+    for (int index = 0; index < 60; index++) {
+      branch.tryPush(cluster.replica(), index % 3 == 0 ? 100 : 200_000).requireAcknowledged();
+    }
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    cluster.primary().nodes().forEach(branch::verifyContent);
+  }
+
   @Test
   void drainingSiteDoesNotSendThePeersRecordsBack() {
     // With more nodes, a change of leader can send a file again to another one.
