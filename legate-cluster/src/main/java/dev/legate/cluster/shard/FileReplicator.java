@@ -27,7 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** Makes a large file durable on a majority of a shard before a log entry names it. */
 final class FileReplicator {
-  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
 
   // Nodes send signs of life even while their disks hang, so the size bounds the wait.
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
@@ -94,16 +94,11 @@ final class FileReplicator {
       pending.remove(answer.node());
       answer.failure().ifPresent(failure -> failures.put(answer.node(), failure));
     }
-    // The whole shard would wait while its leader fetched the file. One that takes more than twice
-    // as long as the majority loses its leadership over the entry instead.
-    Deadline leaderDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
-    while (client
-            .findLeader()
-            .filter(pending::contains)
-            .filter(context.consensus().health()::isHealthy)
-            .isPresent()
-        && !leaderDeadline.isExpired()) {
-      Answer answer = answers.poll(LEADER_CHECK_INTERVAL.toMillis(), MILLISECONDS);
+    // A node serves no reads of the shard while it fetches a file that an entry names, and a leader
+    // delays the whole shard. One that takes over twice as long as the majority is not waited for.
+    Deadline lastDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
+    while (pending.stream().anyMatch(context.consensus().health()::isHealthy) && !lastDeadline.isExpired()) {
+      Answer answer = answers.poll(HEALTH_CHECK_INTERVAL.toMillis(), MILLISECONDS);
       if (answer != null) {
         pending.remove(answer.node());
       }

@@ -18,8 +18,7 @@ public final class CreditIssuer {
   /** If every delivery of an interval waits this long, backlog arrives faster than it commits. */
   private static final Duration MAX_STANDING_QUEUE = Duration.ofMillis(100);
 
-  /** Above this, users' requests queue for a processor before their commits become slow. */
-  private static final double MAX_CPU_LOAD = 0.8;
+  
 
   private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
@@ -29,7 +28,7 @@ public final class CreditIssuer {
 
   private int congestionLevel;
   private boolean hasLocalWrites;
-  private boolean processorsBusy;
+  private int loadLevel;
   private Optional<Duration> shortestBacklogWait = Optional.empty();
 
   public synchronized void recordWriteLatency(Duration latency) {
@@ -41,8 +40,9 @@ public final class CreditIssuer {
     shortestBacklogWait = Optional.of(Comparators.min(wait, shortestBacklogWait.orElse(wait)));
   }
 
-  synchronized void closeInterval(boolean connected, boolean diskBehind, double cpuLoad) {
-    processorsBusy = hasLocalWrites && cpuLoad > MAX_CPU_LOAD;
+  synchronized void closeInterval(boolean connected, boolean diskBehind, int measuredLoadLevel) {
+    // Busy processors alone delay nobody on a node without users.
+loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
     hasLocalWrites = false;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
     if (diskBehind || shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
@@ -57,14 +57,12 @@ public final class CreditIssuer {
       backlogEnd = Deadline.after(BACKLOG_TIMEOUT);
     }
     BacklogCredit previous = credits.getOrDefault(sender, BacklogCredit.INITIAL);
-    // Other work may keep the processors busy for good, so this signal leaves a usable rate.
-    boolean yieldsProcessors =
-        processorsBusy
-            && Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
+    // Other work may keep the node busy for good, so this signal leaves a usable rate.
+    boolean reducible = Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
                 > 2 * BacklogCredit.MIN_USABLE_RATE;
     BacklogCredit credit =
         previous.advance(
-            achievedBytesPerSecond, Math.max(congestionLevel, yieldsProcessors ? 1 : 0));
+            achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));
     credits.put(sender, credit);
     return credit.bytesPerSecond();
   }

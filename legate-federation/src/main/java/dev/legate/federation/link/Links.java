@@ -33,8 +33,7 @@ public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
 
-  private static final OperatingSystemMXBean OPERATING_SYSTEM =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  
 
   private final LocalSite site;
   private final CreditIssuer credits;
@@ -62,7 +61,8 @@ public final class Links {
         openLink(peer, addresses);
       }
     }
-    Duration interval = site.config().heartbeatInterval();
+    LoadSensor load = new LoadSensor(meters);
+Duration interval = site.config().heartbeatInterval();
     site.tasks().repeat("follow the topology", interval, this::followTopology);
     site.tasks()
         .repeat(
@@ -72,7 +72,7 @@ public final class Links {
                 credits.closeInterval(
                     list().stream().allMatch(PeerLink::isConnected),
                     site.cluster().isDiskBehind(),
-                    OPERATING_SYSTEM.getCpuLoad()));
+                    load.measureLevel()));
   }
 
   /** Returns the links in the order in which their sites joined. */

@@ -1,0 +1,34 @@
+package dev.legate.federation.link;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.TimeUnit;
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.Timer;
+import java.lang.management.ManagementFactory;
+
+/** Senses the delays that users have before their commits start: processors and read barriers. */
+final class LoadSensor {
+  private static final double MAX_CPU_LOAD = 0.8;
+
+  /** A barrier takes a round trip inside the site, unless this node is behind in applying. */
+  private static final double BARRIER_MILLIS_PER_LEVEL = 30;
+
+  private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final Timer barriers;
+  private long lastCount;
+  private double lastTotalMillis;
+
+  LoadSensor(MeterRegistry meters) {
+    barriers = meters.timer("legate.cluster.read");
+  }
+
+  /** Returns the level of congestion since the previous call, or 0 for none. */
+  int measureLevel() {
+    long count = barriers.count() - lastCount;
+    double totalMillis = barriers.totalTime(TimeUnit.MILLISECONDS) - lastTotalMillis;
+    lastCount += count;
+    lastTotalMillis += totalMillis;
+    int barrierLevel = count == 0 ? 0 : (int) (totalMillis / count / BARRIER_MILLIS_PER_LEVEL);
+    return Math.max(barrierLevel, system.getCpuLoad() > MAX_CPU_LOAD ? 1 : 0);
+  }
+}
