@@ -97,7 +97,8 @@ final class FileReplicator {
     // A node serves no reads of the shard while it fetches a file that an entry names, and a leader
     // delays the whole shard. One that takes over twice as long as the majority is not waited for.
     Deadline lastDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
-    while (pending.stream().anyMatch(context.consensus().health()::isHealthy) && !lastDeadline.isExpired()) {
+    while (pending.stream().anyMatch(context.consensus().health()::isHealthy)
+        && !lastDeadline.isExpired()) {
       Answer answer = answers.poll(HEALTH_CHECK_INTERVAL.toMillis(), MILLISECONDS);
       if (answer != null) {
         pending.remove(answer.node());

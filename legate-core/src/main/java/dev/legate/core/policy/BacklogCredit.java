@@ -12,7 +12,7 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
   public static final int RECORD_COST_BYTES = 16 << 10;
 
   /** A backlog must drain even if the receiver is slow for a reason of its own. */
-  static final long MINIMUM_RATE = 1 << 20;
+  public static final long MINIMUM_RATE = 1 << 20;
 
   /** The credit that a slow sender may have without using it. */
   public static final long MIN_USABLE_RATE = 4 << 20;

@@ -18,8 +18,6 @@ public final class CreditIssuer {
   /** If every delivery of an interval waits this long, backlog arrives faster than it commits. */
   private static final Duration MAX_STANDING_QUEUE = Duration.ofMillis(100);
 
-  
-
   private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
 
@@ -42,7 +40,7 @@ public final class CreditIssuer {
 
   synchronized void closeInterval(boolean connected, boolean diskBehind, int measuredLoadLevel) {
     // Busy processors alone delay nobody on a node without users.
-loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
+    loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
     hasLocalWrites = false;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
     if (diskBehind || shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
@@ -58,8 +56,9 @@ loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
     }
     BacklogCredit previous = credits.getOrDefault(sender, BacklogCredit.INITIAL);
     // Other work may keep the node busy for good, so this signal leaves a usable rate.
-    boolean reducible = Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
-                > 2 * BacklogCredit.MIN_USABLE_RATE;
+    boolean reducible =
+        Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
+            > 2 * BacklogCredit.MIN_USABLE_RATE;
     BacklogCredit credit =
         previous.advance(
             achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));

@@ -2,7 +2,6 @@ package dev.legate.federation.link;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.sun.management.OperatingSystemMXBean;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
@@ -19,7 +18,6 @@ import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ import java.util.function.ToDoubleFunction;
 public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
-
-  
 
   private final LocalSite site;
   private final CreditIssuer credits;
@@ -62,7 +58,7 @@ public final class Links {
       }
     }
     LoadSensor load = new LoadSensor(meters);
-Duration interval = site.config().heartbeatInterval();
+    Duration interval = site.config().heartbeatInterval();
     site.tasks().repeat("follow the topology", interval, this::followTopology);
     site.tasks()
         .repeat(

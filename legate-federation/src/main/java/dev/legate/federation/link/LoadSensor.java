@@ -1,10 +1,10 @@
 package dev.legate.federation.link;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.TimeUnit;
 import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
 
 /** Senses the delays that users have before their commits start: processors and read barriers. */
 final class LoadSensor {
@@ -13,7 +13,8 @@ final class LoadSensor {
   /** A barrier takes a round trip inside the site, unless this node is behind in applying. */
   private static final double BARRIER_MILLIS_PER_LEVEL = 30;
 
-  private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final Timer barriers;
   private long lastCount;
   private double lastTotalMillis;

@@ -97,7 +97,8 @@ public final class Replicator {
 
   /** Takes the peer's credit, and whether heartbeats show a queue in the link. */
   public void updateLink(long bytesPerSecond, boolean queueing) {
-    creditBytesPerSecond = bytesPerSecond;
+    // A link can be up before its first credit is known, and 0 would defer the backlog for ever.
+    creditBytesPerSecond = Math.max(bytesPerSecond, BacklogCredit.MINIMUM_RATE);
     window.setLinkQueueing(queueing);
   }
 

@@ -68,16 +68,29 @@ class ReplicatorTest {
   @Example
   void backlogFollowsCreditAndLiveRecordsDoNot() {
     Link link = new Link();
-    link.replicator.updateLink(1_000_000, /* queueing= */ false);
+    link.replicator.updateLink(1 << 20, /* queueing= */ false);
     link.addFile(1, 50_000_000, /* live= */ false);
     link.runRoundTrips(50, _ -> true);
-    assertThat(link.receivedBytes).isBetween(4_900_000L, 10_200_000L);
+    assertThat(link.receivedBytes).isBetween(4_900_000L, 10_700_000L);
 
     link.addFile(2, 20_000_000, /* live= */ true);
     link.addFile(3, 200_000, /* live= */ false);
     link.runRoundTrips(20, _ -> true);
 
     assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
+  void backlogContinuesAfterPollWithoutCredit() {
+    Link link = new Link();
+    link.addFile(1, 1_000_000, /* live= */ false);
+    link.replicator.updateLink(0, /* queueing= */ false);
+    link.runRoundTrips(1, _ -> true);
+
+    link.replicator.updateLink(4 << 20, /* queueing= */ false);
+    link.runRoundTrips(40, _ -> true);
+
+    assertThat(link.listPendingProjects()).isEmpty();
   }
 
   @Example

@@ -20,7 +20,8 @@ class BacklogTest {
   void backlogOfInlineBlobsIsCompleteOnEveryNode() {
     TestCluster cluster = TestCluster.shared();
     TestUser user = cluster.createUser("asha");
-    TrackedBranch branch = new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data");
+    TrackedBranch branch =
+        new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data");
     cluster.cutLinkAndAwaitDetection();
     for (int index = 0; index < 60; index++) {
       branch.tryPush(cluster.replica(), index % 3 == 0 ? 100 : 200_000).requireAcknowledged();
