@@ -10,7 +10,6 @@ import com.google.protobuf.Empty;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.ShardPlacement;
-import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.cluster.topology.Placements;
@@ -39,14 +38,13 @@ final class FileReplicator {
 
   private final int shardId;
   private final NodeContext context;
-  private final GroupClient client;
+
   private final Cache<DownloadRequest, Boolean> recentlyReplicated =
       Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).build();
 
-  FileReplicator(int shardId, NodeContext context, GroupClient client) {
+  FileReplicator(int shardId, NodeContext context) {
     this.shardId = shardId;
     this.context = context;
-    this.client = client;
   }
 
   /** Asks every holder to fetch the file. Those that are not needed finish in the background. */

@@ -48,7 +48,7 @@ public final class Shard {
             context,
             client,
             () -> findReplica().map(local -> local.applier().getAppliedPosition()));
-    fileReplicator = new FileReplicator(id, context, client);
+    fileReplicator = new FileReplicator(id, context);
     readTimer = context.meters().timer("legate.cluster.read");
   }
 
