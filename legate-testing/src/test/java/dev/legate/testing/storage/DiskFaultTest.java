@@ -62,7 +62,7 @@ class DiskFaultTest {
     git.run("push", "origin", "main");
     StockGit clone =
         StockGit.clone(directory.resolve("clone"), faultyNode.remoteUrl(user, project));
-    assertThat(clone.resolveRevision("HEAD")).isEqualTo(commitId);
+    assertThat(clone.resolveRevision("origin/main")).isEqualTo(commitId);
   }
 
   @Test
