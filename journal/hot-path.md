@@ -4,7 +4,7 @@
 
 The goal was a third of release 0.1.0's CPU time for a push and a fetch, and a tenth for an idle node. It was missed. The
 correctness work for format 4 had made a push 9% more expensive, a fetch 12% and an idle node 18% (one run), and the changes
-below recovered about that much. [Performance](../docs/performance.md#processor-time) has the result.
+below recovered most of that. [Performance](../docs/performance.md#processor-time) has the result.
 
 ## Method
 
@@ -62,6 +62,14 @@ webhook worker 1%. Both barriers were about a fifth of a fetch, and writing the 
 | About a fifth of tier 4's thresholds | 1.01 | No gain for a push; idle read 0.91 |
 
 The JVM options were compared with one node in each site.
+
+## Stock Git and throughput
+
+On the two machines of the latency table, the release added 10.5 and 8.8 ms to the client's median, and its p99 was 1.24 and 1.26
+times the client's. Ten minutes earlier the new build had added 10.3 and 11.8 ms, at 1.34 and 1.24 times. We see no gain.
+
+The throughput run was also started on a second machine, where the release reached 150 pushes a second in bursts and sustained
+60. There the new build was not ready within 240 s, while its threads woke up to 1.5 s late. That run was not repeated.
 
 ## Wrong guesses
 
