@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.concurrent.ConcurrentMap;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectCaches {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
-  private static final int SEGMENT_COUNT = 8;
 
   private final Cache<Path, IndexedPack> packs;
-
-  /**
-   * Evicts by recency. Caffeine would keep old, often used bases instead of the one needed next.
-   */
-  private final ConcurrentMap<Object, ObjectLoader.SmallObject> contents;
+  private final Cache<Object, ObjectLoader.SmallObject> contents;
 
   public ObjectCaches(long capacityBytes) {
     packs =
@@ -33,13 +26,12 @@ public final class ObjectCaches {
             .weigher((Path _, IndexedPack pack) -> pack.estimateHeapBytes())
             .build();
     contents =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(SEGMENT_COUNT)
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumWeight(capacityBytes)
             .weigher((Object _, ObjectLoader.SmallObject object) ->
                 (int) object.getSize() + ENTRY_OVERHEAD_BYTES)
-            .build()
-            .asMap();
+            .build();
   }
 
   /** Releases the indexes of a deleted pack. */
@@ -64,7 +56,7 @@ public final class ObjectCaches {
   }
 
   ObjectLoader.@Nullable SmallObject findContent(StoredEntry entry) {
-    return contents.get(entry.cacheKey());
+    return contents.getIfPresent(entry.cacheKey());
   }
 
   void putContent(StoredEntry entry, ObjectLoader.SmallObject object) {
@@ -74,6 +66,6 @@ public final class ObjectCaches {
   }
 
   void invalidateContents() {
-    contents.clear();
+    contents.invalidateAll();
   }
 }
