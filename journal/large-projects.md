@@ -29,8 +29,8 @@ in 4.5 GB.
 | Server time of a small push, p50 and p95 of 80 | 8 and 10 ms; 8 and 9 ms in a small project |
 | Planning a prune | 426 s |
 
-Six simultaneous downloads of 3.3 million objects without bitmaps took 154 s. A prune of that project, on three nodes with a
-retention of 5 s, had not rewritten its pack about eight minutes later. The cause was not established.
+Six simultaneous downloads of 3.3 million objects without bitmaps took 154 s. On three nodes with a retention of 5 s, that
+project was pruned and had new bitmaps 804 s later. The rewritten pack was then damaged, and copied from a peer in 46 s.
 
 With git/git's branches and tags, on a machine with a load above 50, three runs each against stock Git over `file://`:
 
