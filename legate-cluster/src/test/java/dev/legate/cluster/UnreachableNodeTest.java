@@ -27,8 +27,10 @@ class UnreachableNodeTest {
       site.stop("a", "b");
       site.start("a", "b");
       site.awaitReady("a", "b");
-      TestSite.waitUntil(
-          () -> IntStream.rangeClosed(1, SHARD_COUNT).anyMatch(site.getNode("b")::isLeader));
+      // Whichever of the two leads a shard, the other reaches it only through c.
+      TestSite.waitUntil(() ->
+          IntStream.rangeClosed(1, SHARD_COUNT)
+              .anyMatch(id -> site.getNode("a").isLeader(id) || site.getNode("b").isLeader(id)));
 
       assertNodesShareWrites(site, NODES);
     }
