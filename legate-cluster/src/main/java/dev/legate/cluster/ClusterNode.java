@@ -97,7 +97,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     loadReporter = new LoadReporter(context, shards);
     loadReporter.register(rpcServer);
     LoadCollector loadCollector = new LoadCollector(loadReporter::tryFetchReport);
-    runningRequests = new RunningRequests(context, shards, projectDirectory);
+    runningRequests = new RunningRequests(context, projectDirectory);
     runningRequests.register(rpcServer);
     placementReconciler = new PlacementReconciler(context, shards, runningRequests);
     administration = new NodeAdministration(this, shards);

@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.cluster.topology.Placements;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.BoolValue;
@@ -21,13 +22,11 @@ public final class RunningRequests {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final ShardRegistry shards;
   private final ProjectDirectory directory;
   private final Multiset<Long> projectIds = ConcurrentHashMultiset.create();
 
-  public RunningRequests(NodeContext context, ShardRegistry shards, ProjectDirectory directory) {
+  public RunningRequests(NodeContext context, ProjectDirectory directory) {
     this.context = context;
-    this.shards = shards;
     this.directory = directory;
   }
 
@@ -54,7 +53,8 @@ public final class RunningRequests {
   }
 
   private boolean isInUse(int shardId) {
-    return shards.get(shardId).isServing()
+    // A node that has yet to learn of the change still admits new requests.
+    return Placements.listDesiredMembers(context.topology().getPlacement(shardId)).contains(context.nodeName())
         || projectIds.elementSet().stream()
             .anyMatch(id -> directory.getAssignment(id).shardId() == shardId);
   }
