@@ -6,7 +6,7 @@ import org.apache.sshd.common.session.Session;
 import org.apache.sshd.server.channel.ChannelSession;
 import org.apache.sshd.server.channel.ChannelSessionFactory;
 
-/** A channel that buffers nothing before its command, when no request reserves memory for it. */
+/** A channel that buffers little until its command answers, which it does only once admitted. */
 final class BoundedChannelSession extends ChannelSession {
   static final String PROTOCOL_VARIABLE = "GIT_PROTOCOL";
 
@@ -20,6 +20,13 @@ final class BoundedChannelSession extends ChannelSession {
 
   private static final int MAX_VARIABLE_LENGTH = 200;
 
+ /** Git sends nothing before the advertisement. */
+ private static final int MAX_EARLY_BYTES = 1024;
+
+ private volatile boolean answered; private long earlyBytes;
+
+ void noteAnswer() { answered = true; }
+
   /** SSHD would keep any number of variables. */
   @Override
   protected void addEnvVariable(String name, String value) {
@@ -30,9 +37,7 @@ final class BoundedChannelSession extends ChannelSession {
 
   @Override
   protected void doWriteData(byte[] data, int offset, long length) throws IOException {
-    if (receiver == null && !isClosing()) {
-      throw new IOException("The client sent data before its command");
-    }
+    earlyBytes += answered ? 0 : length; if (earlyBytes > MAX_EARLY_BYTES) { throw new IOException("The client sent %d bytes before an answer".formatted(earlyBytes)); }
     super.doWriteData(data, offset, length);
   }
 }

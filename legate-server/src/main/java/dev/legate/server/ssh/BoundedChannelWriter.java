@@ -16,17 +16,16 @@ import org.apache.sshd.common.util.buffer.Buffer;
 final class BoundedChannelWriter extends DefaultChannelStreamWriter {
   private static final int MAX_QUEUED_PACKETS = 16;
 
-  private final Duration timeout;
+  private final BoundedChannelSession session; private final Duration timeout;
   private final Queue<IoWriteFuture> writes = new ConcurrentLinkedQueue<>();
 
-  BoundedChannelWriter(Channel channel, Duration timeout) {
-    super(channel);
+  BoundedChannelWriter(BoundedChannelSession session, Duration timeout) { super(session); this.session = session;
     this.timeout = timeout;
   }
 
   @Override
   public IoWriteFuture writeData(Buffer buffer) throws IOException {
-    IoWriteFuture write = super.writeData(buffer);
+    session.noteAnswer(); IoWriteFuture write = super.writeData(buffer);
     writes.add(write);
     // SSHD's own I/O threads flush a closing channel, and must not block.
     if (writes.size() > MAX_QUEUED_PACKETS && Thread.currentThread().isVirtual()) {

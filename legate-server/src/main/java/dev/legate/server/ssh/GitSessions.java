@@ -40,8 +40,8 @@ final class GitSessions {
   /** Silence after which the next node is tried. The client has sent nothing by then. */
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
 
-  /** SSHD's queues in both directions, or the windows of a relay. */
-  private static final int TRANSPORT_BYTES = 1 << 20;
+  /** SSHD's window, which it buffers on the heap, or the windows of a relay. */
+ private static final int TRANSPORT_BYTES = 2 << 20;
 
   private final SiteCluster cluster;
   private final Admission admission;

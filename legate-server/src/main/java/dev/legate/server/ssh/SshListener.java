@@ -67,7 +67,7 @@ final class SshListener implements Closeable {
     server.setCommandFactory(this::createCommand);
     server.setShellFactory(channel -> createCommand(channel, ""));
     server.setChannelStreamWriterResolver(
-        (channel, _) -> new BoundedChannelWriter(channel, config.idleTimeout()));
+        (channel, _) -> new BoundedChannelWriter((BoundedChannelSession) channel, config.idleTimeout()));
     configureTransport();
     limitConnections(meters);
   }

@@ -21,10 +21,10 @@ final class ClientWatch {
   /** A longer write is split, so that its progress is visible. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
-  private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
+  
 
   private final Thread thread = Thread.currentThread();
-  private final CpuMeter cpu;
+  private final CpuMeter cpu; private final long keepaliveIntervalNanos;
   private boolean transferring;
   private boolean evicted;
   private long transferStartNanos;
@@ -36,7 +36,7 @@ final class ClientWatch {
 
   private long transferredBytes;
 
-  ClientWatch(CpuMeter cpu) {
+  ClientWatch(CpuMeter cpu, Duration keepaliveInterval) { keepaliveIntervalNanos = keepaliveInterval.toNanos();
     this.cpu = cpu;
   }
 
@@ -83,7 +83,7 @@ final class ClientWatch {
 
   void sendKeepaliveIfDue() {
     if (keepalive != null
-        && cpu.getCheckpointNanos() - transferEndNanos > KEEPALIVE_INTERVAL_NANOS) {
+        && cpu.getCheckpointNanos() - transferEndNanos > keepaliveIntervalNanos) {
       transferEndNanos = System.nanoTime();
       try {
         keepalive.run();

@@ -1,5 +1,7 @@
 package dev.legate.storage.admission;
 
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -180,8 +182,12 @@ class AdmissionTest {
     assertThat(session).isNotDone();
   }
 
-  @Test
-  void reservesForStoredDataUpToABound() {
+  @Test void sendsKeepalivesDuringAComputation() { createAdmission(1000, UNLIMITED); var client = new ByteArrayOutputStream();
+ try (Task task = startRequest("ci", 0)) { OutputStream output = task.watchOutput(client); task.setKeepalive(() -> output.write(1)); while (client.size() < 2) { task.checkpoint(); } }
+
+ assertThat(client.toByteArray()).containsExactly(1, 1); }
+
+ @Test void reservesForStoredDataUpToABound() {
     createAdmission(1000, Duration.ZERO);
     try (Task task = startRequest("ci", 0)) {
       task.getWorkingSet().addObject(MEBIBYTE);
