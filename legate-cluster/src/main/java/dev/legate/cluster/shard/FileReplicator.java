@@ -53,7 +53,27 @@ final class FileReplicator {
     if (recentlyReplicated.getIfPresent(request) != null) {
       return;
     }
-    ShardPlacement placement = context.topology().getPlacement(shardId);
+    while (true) {
+      ShardPlacement placement = context.topology().getPlacement(shardId);
+      try {
+        replicateTo(placement, request);
+        recentlyReplicated.put(request, true);
+        return;
+      } catch (RefusedException e) {
+        // Nodes that have left the shard meanwhile refuse the file.
+        context.topology().reload();
+        if (context
+            .topology()
+            .getPlacement(shardId)
+            .getMembersList()
+            .equals(placement.getMembersList())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void replicateTo(ShardPlacement placement, DownloadRequest request) {
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     for (String node : Placements.listHolders(placement)) {
       Thread.startVirtualThread(() -> answers.add(requestPullWithRetries(node, request)));
@@ -64,12 +84,11 @@ final class FileReplicator {
           answers,
           Deadline.after(
               TransferService.DISK_WORK_TIMEOUT.plusSeconds(
-                  file.getSize() / MIN_BYTES_PER_SECOND)));
+                  request.getFile().getSize() / MIN_BYTES_PER_SECOND)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RefusedException(Refusal.Code.UNAVAILABLE, "the upload was interrupted");
     }
-    recentlyReplicated.put(request, true);
   }
 
   private void waitForMajority(

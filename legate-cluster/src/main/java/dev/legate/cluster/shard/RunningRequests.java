@@ -1,6 +1,5 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.cluster.topology.Placements;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.BoolValue;
@@ -8,6 +7,7 @@ import com.google.protobuf.Int32Value;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcServer;
+import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.ProjectDirectory;
 import dev.legate.core.RefusedException;
 import java.time.Duration;
@@ -54,7 +54,8 @@ public final class RunningRequests {
 
   private boolean isInUse(int shardId) {
     // A node that has yet to learn of the change still admits new requests.
-    return Placements.listDesiredMembers(context.topology().getPlacement(shardId)).contains(context.nodeName())
+    return Placements.listDesiredMembers(context.topology().getPlacement(shardId))
+            .contains(context.nodeName())
         || projectIds.elementSet().stream()
             .anyMatch(id -> directory.getAssignment(id).shardId() == shardId);
   }

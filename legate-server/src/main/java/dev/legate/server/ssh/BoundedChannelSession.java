@@ -20,12 +20,15 @@ final class BoundedChannelSession extends ChannelSession {
 
   private static final int MAX_VARIABLE_LENGTH = 200;
 
- /** Git sends nothing before the advertisement. */
- private static final int MAX_EARLY_BYTES = 1024;
+  /** Git sends nothing before the advertisement. */
+  private static final int MAX_EARLY_BYTES = 1024;
 
- private volatile boolean answered; private long earlyBytes;
+  private volatile boolean answered;
+  private long earlyBytes;
 
- void noteAnswer() { answered = true; }
+  void noteAnswer() {
+    answered = true;
+  }
 
   /** SSHD would keep any number of variables. */
   @Override
@@ -37,7 +40,10 @@ final class BoundedChannelSession extends ChannelSession {
 
   @Override
   protected void doWriteData(byte[] data, int offset, long length) throws IOException {
-    earlyBytes += answered ? 0 : length; if (earlyBytes > MAX_EARLY_BYTES) { throw new IOException("The client sent %d bytes before an answer".formatted(earlyBytes)); }
+    earlyBytes += answered ? 0 : length;
+    if (earlyBytes > MAX_EARLY_BYTES) {
+      throw new IOException("The client sent %d bytes before an answer".formatted(earlyBytes));
+    }
     super.doWriteData(data, offset, length);
   }
 }

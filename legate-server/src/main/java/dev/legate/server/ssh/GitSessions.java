@@ -41,7 +41,7 @@ final class GitSessions {
   private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
 
   /** SSHD's window, which it buffers on the heap, or the windows of a relay. */
- private static final int TRANSPORT_BYTES = 2 << 20;
+  private static final int TRANSPORT_BYTES = 2 << 20;
 
   private final SiteCluster cluster;
   private final Admission admission;

@@ -66,8 +66,8 @@ final class SshListener implements Closeable {
     server.setForwardingFilter(RejectAllForwardingFilter.INSTANCE);
     server.setCommandFactory(this::createCommand);
     server.setShellFactory(channel -> createCommand(channel, ""));
-    server.setChannelStreamWriterResolver(
-        (channel, _) -> new BoundedChannelWriter((BoundedChannelSession) channel, config.idleTimeout()));
+    server.setChannelStreamWriterResolver((channel, _) ->
+        new BoundedChannelWriter((BoundedChannelSession) channel, config.idleTimeout()));
     configureTransport();
     limitConnections(meters);
   }

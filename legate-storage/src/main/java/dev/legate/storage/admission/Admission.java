@@ -116,7 +116,8 @@ public final class Admission {
   private AdmittedTask startTask(Owner owner, long transportBytes, Runnable onClose) {
     Task enclosingTask = currentTask.get();
     var cpu = new CpuMeter(owner.cpu);
-    MemoryAccount memory = budget.openAccount(owner, new ClientWatch(cpu, config.keepaliveInterval()), transportBytes);
+    MemoryAccount memory =
+        budget.openAccount(owner, new ClientWatch(cpu, config.keepaliveInterval()), transportBytes);
     var task =
         new AdmittedTask(
             cpu,

@@ -23,8 +23,10 @@ public record AdmissionConfig(
     Duration queueTimeout,
     Duration stallTimeout) {
 
- /** Returns how long the server leaves a client without traffic. */
- Duration keepaliveInterval() { return stallTimeout.multipliedBy(3); }
+  /** Returns how long the server leaves a client without traffic. */
+  Duration keepaliveInterval() {
+    return stallTimeout.multipliedBy(3);
+  }
 
   /** Leaves half of the heap to the caches, replication and the garbage collector. */
   public static AdmissionConfig defaults() {

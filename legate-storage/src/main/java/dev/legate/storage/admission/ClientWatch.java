@@ -21,10 +21,9 @@ final class ClientWatch {
   /** A longer write is split, so that its progress is visible. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
-  
-
   private final Thread thread = Thread.currentThread();
-  private final CpuMeter cpu; private final long keepaliveIntervalNanos;
+  private final CpuMeter cpu;
+  private final long keepaliveIntervalNanos;
   private boolean transferring;
   private boolean evicted;
   private long transferStartNanos;
@@ -36,7 +35,8 @@ final class ClientWatch {
 
   private long transferredBytes;
 
-  ClientWatch(CpuMeter cpu, Duration keepaliveInterval) { keepaliveIntervalNanos = keepaliveInterval.toNanos();
+  ClientWatch(CpuMeter cpu, Duration keepaliveInterval) {
+    keepaliveIntervalNanos = keepaliveInterval.toNanos();
     this.cpu = cpu;
   }
 
@@ -82,8 +82,7 @@ final class ClientWatch {
   }
 
   void sendKeepaliveIfDue() {
-    if (keepalive != null
-        && cpu.getCheckpointNanos() - transferEndNanos > keepaliveIntervalNanos) {
+    if (keepalive != null && cpu.getCheckpointNanos() - transferEndNanos > keepaliveIntervalNanos) {
       transferEndNanos = System.nanoTime();
       try {
         keepalive.run();

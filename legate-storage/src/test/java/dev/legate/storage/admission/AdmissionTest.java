@@ -1,7 +1,5 @@
 package dev.legate.storage.admission;
 
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,7 +9,9 @@ import dev.legate.core.RefusedException;
 import dev.legate.storage.io.BlockInputStream;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,12 +182,23 @@ class AdmissionTest {
     assertThat(session).isNotDone();
   }
 
-  @Test void sendsKeepalivesDuringAComputation() { createAdmission(1000, UNLIMITED); var client = new ByteArrayOutputStream();
- try (Task task = startRequest("ci", 0)) { OutputStream output = task.watchOutput(client); task.setKeepalive(() -> output.write(1)); while (client.size() < 2) { task.checkpoint(); } }
+  @Test
+  void sendsKeepalivesDuringAComputation() {
+    createAdmission(1000, UNLIMITED);
+    var client = new ByteArrayOutputStream();
+    try (Task task = startRequest("ci", 0)) {
+      OutputStream output = task.watchOutput(client);
+      task.setKeepalive(() -> output.write(1));
+      while (client.size() < 2) {
+        task.checkpoint();
+      }
+    }
 
- assertThat(client.toByteArray()).containsExactly(1, 1); }
+    assertThat(client.toByteArray()).containsExactly(1, 1);
+  }
 
- @Test void reservesForStoredDataUpToABound() {
+  @Test
+  void reservesForStoredDataUpToABound() {
     createAdmission(1000, Duration.ZERO);
     try (Task task = startRequest("ci", 0)) {
       task.getWorkingSet().addObject(MEBIBYTE);
