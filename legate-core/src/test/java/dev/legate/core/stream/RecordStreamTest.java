@@ -121,6 +121,13 @@ class RecordStreamTest extends TwoSiteFixture {
   }
 
   @Test
+  void refusesSnapshotThatAddsNothing() {
+    bangalore.expectRefusal(
+        Command.newBuilder().setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), null, 1)),
+        Code.CONFLICT);
+  }
+
+  @Test
   void trimsRecordFromTheFutureWithItsSuccessor() {
     TrimLog trim =
         TrimLog.newBuilder()

@@ -240,6 +240,7 @@ public final class DigestExchange {
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
         .setStreamFault(log.getStreamFault())
+        .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
         .setRefChecksum(
             request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())
         .build();

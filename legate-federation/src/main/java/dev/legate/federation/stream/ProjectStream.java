@@ -172,10 +172,7 @@ final class ProjectStream {
     // This also skips the records that the peer has sent here meanwhile.
     VersionVector after = VersionVectors.merge(plannedEnd, context.getAcknowledged(projectId, log));
     if (log.needsSnapshot(after)) {
-      runExclusively(
-          new Effect.SendSnapshot(projectId),
-          Reply.Delivered.class,
-          reply -> context.acknowledge(projectId, reply.result().getApplied()));
+      sendSnapshot();
       return;
     }
     Batch.readNext(log, after, maxBatchBytes)
@@ -183,6 +180,13 @@ final class ProjectStream {
           planned.add(planTransfers(log, batch));
           plannedEnd = batch.computeEnd();
         });
+  }
+
+  private void sendSnapshot() {
+runExclusively(
+          new Effect.SendSnapshot(projectId),
+          Reply.Delivered.class,
+          reply -> context.acknowledge(projectId, reply.result().getApplied()));
   }
 
   private PlannedBatch planTransfers(LogView log, Batch batch) {
@@ -270,6 +274,11 @@ final class ProjectStream {
           new Effect.StoreAcknowledgements(Map.of(projectId, applied), /* rewind= */ true),
           Reply.Done.class,
           _ -> {});
+      return;
+    }
+    if (result.getSnapshotIncomplete()) {
+      fail("the peer has an incomplete snapshot");
+      sendSnapshot();
       return;
     }
     context.acknowledge(projectId, applied);

@@ -51,7 +51,7 @@ final class SnapshotSender {
     Delivery probe = Delivery.newBuilder().setSenderApplied(snapshot.getApplied()).build();
     DeliveryResult result = route.send(StreamReceiver.DELIVER, probe);
     VersionVector applied = result.getApplied();
-    if (needsSnapshot(applied)) {
+    if (result.getSnapshotIncomplete() || needsSnapshot(applied)) {
       if (result.hasRefusal() || !VersionVectors.covers(snapshot.getApplied(), applied)) {
         discardSnapshot();
         throw new RefusedException(

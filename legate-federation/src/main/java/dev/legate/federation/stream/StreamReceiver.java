@@ -138,7 +138,7 @@ public final class StreamReceiver {
 
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
   private DeliveryResult.Builder readResult(long projectId) {
-    return DeliveryResult.newBuilder().setApplied(site.read(projectId, Retirement::getReceived));
+    return site.read(projectId, view -> DeliveryResult.newBuilder().setApplied(Retirement.getReceived(view)).setSnapshotIncomplete(view.log().state().getNextSnapshotChunk() > 0));
   }
 
   private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {

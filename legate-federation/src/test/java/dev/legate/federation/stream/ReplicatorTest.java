@@ -94,6 +94,18 @@ class ReplicatorTest {
   }
 
   @Example
+  void repeatsSnapshotThatAnotherSenderAbandoned() {
+    Link link = new Link();
+    link.addFile(1, 0, /* live= */ true);
+    link.snapshotIncomplete = true;
+
+    link.runRoundTrips(40, _ -> true);
+
+    assertThat(link.snapshotIncomplete).isFalse();
+    assertThat(link.listPendingProjects()).isEmpty();
+  }
+
+  @Example
   void failingProjectDelaysNoOther() {
     Link link = new Link();
     link.addFile(1, 5_000_000, /* live= */ false);
@@ -143,6 +155,7 @@ class ReplicatorTest {
     final Map<Long, VersionVector> positions = new HashMap<>();
     long nowMillis;
     long receivedBytes;
+    boolean snapshotIncomplete;
     int fileCount;
 
     @CanIgnoreReturnValue
@@ -210,6 +223,11 @@ class ReplicatorTest {
                               Acknowledge.newBuilder().setPeer(PEER).setApplied(applied))));
           yield new Reply.Done();
         }
+        case Effect.SendSnapshot(long projectId) -> {
+          snapshotIncomplete = false;
+          positions.put(projectId, readLog(projectId).getApplied());
+          yield new Reply.Delivered(DeliveryResult.newBuilder().setApplied(positions.get(projectId)).build());
+        }
         default -> throw new AssertionError("Unexpected effect=" + effect);
       };
     }
@@ -253,8 +271,8 @@ class ReplicatorTest {
       assertThat(missingFiles).isSubsetOf(deliver.filesInFlight());
       VersionVector applied =
           positions.getOrDefault(deliver.projectId(), VersionVector.getDefaultInstance());
-      DeliveryResult.Builder result = DeliveryResult.newBuilder();
-      if (missingFiles.isEmpty() && VersionVectors.covers(applied, deliver.batch().after())) {
+      DeliveryResult.Builder result = DeliveryResult.newBuilder().setSnapshotIncomplete(snapshotIncomplete);
+      if (!snapshotIncomplete && missingFiles.isEmpty() && VersionVectors.covers(applied, deliver.batch().after())) {
         result.setApplied(
             positions.merge(
                 deliver.projectId(), deliver.batch().computeEnd(), VersionVectors::merge));
