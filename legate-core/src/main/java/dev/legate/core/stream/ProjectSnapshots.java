@@ -80,8 +80,10 @@ public final class ProjectSnapshots {
             Code.CONFLICT, "the snapshot lacks records that %s has applied".formatted(site));
       }
       // If such a snapshot were abandoned, no pending record would make the sender repeat it.
-      if (log.getNextSnapshotChunk() == 0 && VersionVectors.covers(log.getApplied(), chunk.getApplied())) {
-        throw new RefusedException(Code.CONFLICT, "%s has all records of the snapshot".formatted(site));
+      if (log.getNextSnapshotChunk() == 0
+          && VersionVectors.covers(log.getApplied(), chunk.getApplied())) {
+        throw new RefusedException(
+            Code.CONFLICT, "%s has all records of the snapshot".formatted(site));
       }
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
       while (!buffer.deleteRangeStart(startKey, endKey)) {

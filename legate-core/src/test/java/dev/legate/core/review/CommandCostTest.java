@@ -90,6 +90,10 @@ class CommandCostTest extends TwoSiteFixture {
     frankfurt.accept(Command.newBuilder().setSetClosed(true));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
+    // A site refuses a snapshot whose records it already has.
+    Command.Builder writeSetting = Command.newBuilder();
+    writeSetting.getWriteSettingBuilder().setKey("webhook/1");
+    frankfurt.accept(writeSetting);
 
     ProjectSnapshotChunk first = ProjectSnapshots.readChunk(frankfurt.view(), null, 100);
     Command.Builder second =
@@ -102,6 +106,12 @@ class CommandCostTest extends TwoSiteFixture {
     } while (++attemptCount < 10 && bangalore.apply(second).hasRefusal());
     assertThat(attemptCount).isBetween(2, 9);
     assertThat(new ReviewView(bangalore.view()).listNumbers()).isEmpty();
+    ProjectSnapshotChunk chunk = second.getInstallSnapshot();
+    while (!chunk.getLast()) {
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), chunk, 256 * 1024);
+      bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
+    }
+    frankfurt.accept(bangalore.buildAcknowledgement());
 
     ReviewFeed feed = new ReviewFeed(frankfurt.store);
     frankfurt.accept(Command.newBuilder().setPurgeProject(true));

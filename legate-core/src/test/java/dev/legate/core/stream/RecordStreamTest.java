@@ -123,7 +123,8 @@ class RecordStreamTest extends TwoSiteFixture {
   @Test
   void refusesSnapshotThatAddsNothing() {
     bangalore.expectRefusal(
-        Command.newBuilder().setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), null, 1)),
+        Command.newBuilder()
+            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), null, 1)),
         Code.CONFLICT);
   }
 

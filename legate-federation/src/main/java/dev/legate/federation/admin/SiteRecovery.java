@@ -250,7 +250,8 @@ public final class SiteRecovery {
       for (DigestPair pair : digests.requestLostRecords(peer, page)) {
         VersionVector target =
             targets.computeIfAbsent(pair.getProjectId(), _ -> pair.remote().getApplied());
-        if ((VersionVectors.covers(pair.local().getApplied(), target) && !pair.local().getSnapshotIncomplete())
+        if ((VersionVectors.covers(pair.local().getApplied(), target)
+                && !pair.local().getSnapshotIncomplete())
             || site.isDeleted(pair.getProjectId())) {
           continue;
         }

@@ -183,10 +183,10 @@ final class ProjectStream {
   }
 
   private void sendSnapshot() {
-runExclusively(
-          new Effect.SendSnapshot(projectId),
-          Reply.Delivered.class,
-          reply -> context.acknowledge(projectId, reply.result().getApplied()));
+    runExclusively(
+        new Effect.SendSnapshot(projectId),
+        Reply.Delivered.class,
+        reply -> context.acknowledge(projectId, reply.result().getApplied()));
   }
 
   private PlannedBatch planTransfers(LogView log, Batch batch) {

@@ -138,7 +138,12 @@ public final class StreamReceiver {
 
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
   private DeliveryResult.Builder readResult(long projectId) {
-    return site.read(projectId, view -> DeliveryResult.newBuilder().setApplied(Retirement.getReceived(view)).setSnapshotIncomplete(view.log().state().getNextSnapshotChunk() > 0));
+    return site.read(
+        projectId,
+        view ->
+            DeliveryResult.newBuilder()
+                .setApplied(Retirement.getReceived(view))
+                .setSnapshotIncomplete(view.log().state().getNextSnapshotChunk() > 0));
   }
 
   private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {

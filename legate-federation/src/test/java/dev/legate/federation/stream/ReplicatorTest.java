@@ -226,7 +226,8 @@ class ReplicatorTest {
         case Effect.SendSnapshot(long projectId) -> {
           snapshotIncomplete = false;
           positions.put(projectId, readLog(projectId).getApplied());
-          yield new Reply.Delivered(DeliveryResult.newBuilder().setApplied(positions.get(projectId)).build());
+          yield new Reply.Delivered(
+              DeliveryResult.newBuilder().setApplied(positions.get(projectId)).build());
         }
         default -> throw new AssertionError("Unexpected effect=" + effect);
       };
@@ -271,8 +272,11 @@ class ReplicatorTest {
       assertThat(missingFiles).isSubsetOf(deliver.filesInFlight());
       VersionVector applied =
           positions.getOrDefault(deliver.projectId(), VersionVector.getDefaultInstance());
-      DeliveryResult.Builder result = DeliveryResult.newBuilder().setSnapshotIncomplete(snapshotIncomplete);
-      if (!snapshotIncomplete && missingFiles.isEmpty() && VersionVectors.covers(applied, deliver.batch().after())) {
+      DeliveryResult.Builder result =
+          DeliveryResult.newBuilder().setSnapshotIncomplete(snapshotIncomplete);
+      if (!snapshotIncomplete
+          && missingFiles.isEmpty()
+          && VersionVectors.covers(applied, deliver.batch().after())) {
         result.setApplied(
             positions.merge(
                 deliver.projectId(), deliver.batch().computeEnd(), VersionVectors::merge));
