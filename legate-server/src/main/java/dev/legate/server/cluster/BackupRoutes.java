@@ -26,9 +26,11 @@ final class BackupRoutes {
       Map.of("pack", StoredFile.Kind.PACK, "lfs", StoredFile.Kind.LFS);
 
   private final BackupSource source;
+  private final Runnable beforeBackup;
 
-  BackupRoutes(BackupSource source) {
+  BackupRoutes(BackupSource source, Runnable beforeBackup) {
     this.source = source;
+    this.beforeBackup = beforeBackup;
   }
 
   void register(Routes routes) {
@@ -38,6 +40,7 @@ final class BackupRoutes {
   }
 
   private void planBackup(RequestContext request) throws IOException {
+    beforeBackup.run();
     request.respond(source.planBackup());
   }
 

@@ -73,10 +73,11 @@ public final class ClusterRoutes {
   private final NodeAdministration nodes;
   private final BackupRoutes backupRoutes;
 
-  public ClusterRoutes(ClusterNode cluster) {
+  /** {@code beforeBackup} stores lazily generated state that a restore must preserve. */
+  public ClusterRoutes(ClusterNode cluster, Runnable beforeBackup) {
     this.cluster = cluster;
     nodes = cluster.administration();
-    backupRoutes = new BackupRoutes(cluster.createBackupSource());
+    backupRoutes = new BackupRoutes(cluster.createBackupSource(), beforeBackup);
   }
 
   public void register(Routes routes) {

@@ -142,7 +142,6 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), meters));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, clock));
 
-    new ClusterRoutes(cluster).register(routes);
     new HealthRoutes(() -> !stopping && cluster.isReady(), cluster, catalog.authenticator(), meters)
         .register(routes);
     git.registerRoutes(routes);
@@ -164,6 +163,7 @@ public final class LegateNode implements AutoCloseable {
                         lfs.tickets(),
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
+    new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
     catalog.registerRoutes(routes);
     RepositoryRoutes.register(routes, cluster, federation, catalog, diffs);
     webhooks.registerRoutes(routes);

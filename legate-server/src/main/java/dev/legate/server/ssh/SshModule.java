@@ -49,6 +49,11 @@ public final class SshModule implements AutoCloseable {
         request -> request.respond(HostKey.describe(hostKey.get().getPublic())));
   }
 
+  /** Generates and stores the site's host key, unless it exists. */
+  public void ensureHostKey() {
+    var _ = hostKey.get();
+  }
+
   public void start() throws IOException {
     listener.start();
   }

@@ -47,8 +47,11 @@ class BackupTest {
     runBackup("verify").requireSuccess();
     assertThat(Path.of(first.path("file").asText())).doesNotExist();
 
+    // The first use of the host key is later than the backups.
+    JsonNode expectedHostKey = getHostKey();
     assertRestoredHead(Path.of(second.path("file").asText()), secondId);
     assertRestoredHead(getBackupDirectory(), thirdId);
+    assertThat(getHostKey()).isEqualTo(expectedHostKey);
 
     // Every node is the previous source of some shard.
     cluster.process(site.node(1)).kill();
@@ -62,6 +65,10 @@ class BackupTest {
     assertThat(
             site.runCli(cluster.admin(), "backup", "create", git.directory().toString()).stderr())
         .contains("neither a backup directory nor an empty directory");
+  }
+
+  private JsonNode getHostKey() {
+    return site.node(0).api(cluster.admin()).get("/api/legate/v1/ssh-host-key");
   }
 
   private String pushFile(StockGit git, String name) {
