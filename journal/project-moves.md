@@ -29,6 +29,13 @@ cluster, 320 ms under continuous 1 MiB pushes, and 0.6 to 1.1 s on 2-core machin
   saturated founders each split took 25 s, throughput fell from about 660 to 400 pushes a second, and relief would have come
   after 22 minutes. Shards now move while others split, and throughput doubles within two minutes.
 
+## What fault runs found
+
+- A node that installed a snapshot in the middle of an import lost the moved project's packs. After the fix, 101 such snapshots lost none.
+- A backup never ended while projects moved, and a hook request got 503.
+- Under a bulk import, pushes failed when their shard left a node: first because the node did not wait for its running requests,
+  then because an upload had been copied to the previous nodes only.
+
 ## Not handled
 
 - A move between shards with different nodes, and merging shards when a site shrinks.

@@ -30,4 +30,5 @@ Whether the new HAProxy relays slow a healthy site is not resolved by these runs
 With one node excluded and a second restarted, the site served again after 9 s without TLS. With TLS it did not recover within the
 17 to 45 s that four runs observed. HAProxy's check of `/healthz` timed out in the handshake on live nodes, so it closed all their
 connections, which presumably caused the next wave of handshakes. One run entered the same cycle without any fault, while HAProxy's
-machine was saturated. A larger `fall` for that check is the likely remedy, at the price of a longer wait at a frozen node. It was not measured.
+machine was saturated. A larger `fall` for that check is the likely remedy, at the price of a longer wait at a frozen node. The example now has `fall 16`,
+which was not measured.
