@@ -32,6 +32,12 @@ backlog is empty or the backup is complete, destroys the site, and resumes them 
 | The slowest request of a run that reported no violation | A request hung for 69 s on a healthy node, until a later fault killed the node. It had connected while the node restarted inside its process after a full disk, and a stopping Jetty leaks a socket that has no endpoint yet. Plain Jetty left 33 clients hanging in 300 stops. | The node closes accepted sockets itself: 0 in 300 stops. |
 | Recovery, on separate machines at 250 pushes a second | After power losses, one node sent no backlog for five minutes, with the link up and no warning. All its streams waited for the send window, and nothing was in flight. A failed file transfer completed a delivery's future before its task started; `CompletableFuture.runAsync` then skips the task, which was to release the permit. | Nothing else completes that future. A stream also sends no successor of a failed delivery, which held the window until it timed out. |
 | Recovery, with three sites | A keep-alive connection through the TCP load balancer stayed on a removed node, which answered 503 for three minutes while its site was healthy. | A node closes the connection after status 503. |
+| An operator's command | Creating a webhook failed with 503 while its project moved to another shard. | The update follows the project. |
+| The logs of two long runs | A node that copied a snapshot of a shard while a project moved into it lacked some of that project's packs. Clients got status 500 until the scrubber had repaired them from a peer. | The files are named again after the rows that refer to them. |
+| An operator's command, after 28 minutes | `backup create` started again after each move of a project. Once a pass took longer than the interval between moves, it never ended. | A backup holds moves off. |
+| Work during a cut | An atomic push of `bangalore/x` and a branch of the primary lent the first to the primary. When the link then dropped, Bangalore could not write its own branch. | A push of ordinary branches runs at the user's site. One at another site, or with a tag, still borrows the branch, even if it is then refused. The check exempts such names. |
+| The refusals in a run without a violation | 4 of 37 pushes that needed a redirect were refused, because the cut was not yet detected. | They are redirected too. |
+| Recovery, with short retention | A restored site never recovered. It had installed a project's snapshot, and then the first chunk of a second one, which its sender abandoned. It refused every record, and the next sender saw no need for a snapshot. The first guess, a missed rewind, was wrong: the stored log state showed the chunk. | The receiver reports an incomplete snapshot, and the sender repeats it. |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
 The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
@@ -97,6 +103,36 @@ The checker does not require a request to succeed during a fault. In four of the
 requests to surviving nodes failed during a fault of one node. That includes 1,747 around 20 planned stops, for which
 requests through the load balancer were counted too.
 
+With format 4, both one-hour runs were aborted. Neither found a violation of P1 to P7 in the final state. Faults include moves of projects.
+
+| Minutes | Operations | Faults | Why it ended |
+|---|---|---|---|
+| 38 | 208,020 | 455 | The backup that never ended. A rolled-back node then also took four minutes to recover. |
+| 39 | 177,388 | 463 | A node took four minutes to recover. |
+
+Both slow nodes copied a shard's snapshot, which took up to two minutes on the saturated machine, and then needed another. The checker
+keeps only 1 MiB of Raft log, which probably no longer reached back to the first. Neither the timeout nor that setting was changed.
+
+The second run also had one refused creation of `bangalore/x` during a cut. A refused atomic push at the primary had named a branch below it
+six seconds earlier, so that branch was presumably still on loan. The check does not exempt this case.
+
+## Faults of format 3 that the checker had missed
+
+The release of format 3 passed the checker, although it had faults that were found by hand. The checker then gained the requests and
+checks for them. The extended checker ran for six minutes against the release's nodes, with 29,369 operations and 101 faults:
+
+| Fault of the release | Reported as |
+|---|---|
+| A record above the size limit stops its stream | The backlog did not drain, and three projects did not converge. `site verify` still exited with 0. |
+| An extreme commit date stops a project's webhooks | 998 refs with missing events. This hid the hook that gives up after six answers of 500. |
+| A refused lease change takes effect | 5 violations |
+| A merge leaves its source branch at the primary | 15 leases away from the site of their name or pin |
+| A deleted protection rule does not return its scopes | 67 leases that were not where their last move put them |
+| A repeated upload replaces a later revision | 144 violations |
+| A merge overtakes a failing status, or a ref its LFS objects | Not found, also in a second run with a throttled link |
+
+The check for a webhook that is newer than the backup was not run on the release, whose backups are single files.
+
 ## Planted bugs
 
 Each was compiled in a scratch directory and put ahead of the real classes. The first five ran the CI schedule once (12
@@ -156,5 +192,11 @@ answer, and showing that nothing arrives would need a timer.
   longest durations too.
 - With `--faults` limited to `RESTORE_SITE` and cuts, the other site crashes every nine seconds while a restore waits for an empty
   backlog, and that wait can time out. Select some faults of one node as well.
+- LFS over SSH had never worked in a local run. A node names itself in the LFS URL, and only the nodes could resolve that name. Each
+  failure counted as an unknown outcome, which is always allowed. The requirement that local writes succeed exposed it.
+- The first outage of a webhook receiver ended right after the sixth attempt. That is the one moment at which a later event may pass
+  the failed one. The outage now ends with an attempt of the failed event.
+- The first lease check expected every branch under a personal prefix at the site of that prefix's pin. A pin moves only the right
+  to create branches, so existing branches outside a site's own scope are exempt.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.
