@@ -11,6 +11,9 @@ Known faults, missed targets and unfinished work, as of format version 4. "Read"
 - Sites of 18 two-core nodes spent about 50 ms of CPU on a push at a low rate, and had bursts of 50 to 70 leader changes. Undiagnosed.
 - Placement weights are not damped, so a bulk import causes many shard moves. `site verify` can fail transiently during a move.
   [Project moves](project-moves.md#not-handled) lists further limits.
+- After 13,000 projects with 80 GB were imported into two sites of 17 and 18 two-core VMs, 413 of 2,734 pushes at the replica failed
+  within 45 s with "the server's disk is nearly full". The next round had no failure, and no acknowledged push was lost. The primary's
+  p99 was 109 to 188 ms. Placement ignores free disk space, which is the likely cause.
 - Once, a 12 MB push was refused during a cut because a node was "catching up". Once, a node was not ready within 240 s,
   probably on a starved VM. Neither was diagnosed. An older refusal of a large push without any fault was not reproduced.
 - Ratis's `available = -1 < 0` at a leader change looks like a race in Ratis (read, not reproduced).
@@ -77,7 +80,7 @@ No target was measured on the final commit. Most figures are one or two runs of 
 | Eight times the throughput on 30 nodes | Missed | 3.3 to 4.3 times; the design load and 140,000 projects not measured |
 | Memory and start-up | Partly | A 2 GiB push works on a 512 MiB heap; the rest not measured |
 | Bytes | Partly | 2.1 to 2.6 written for each byte of small updates, 1.3 to 1.4 for large ones (target 2.5); [disk use](payload-release.md) not reduced |
-| Size | Partly | [10 million objects](large-projects.md) work, with 2.4 GiB RSS; 80 GB and a backup at that size not established |
+| Size | Partly | [10 million objects](large-projects.md) work, with 2.4 GiB RSS; 80 GB missed, because pushes were refused; a backup at that size not measured |
 
 ## Not built
 
@@ -91,6 +94,7 @@ No target was measured on the final commit. Most figures are one or two runs of 
 
 ## Gaps in the tests
 
+- On two cores, only five slow test classes were run. They pass, but take 20 minutes, of which `OverloadTest` takes 8.5.
 - Most regression tests were written with their fixes and not run against 0.1.0.
 - The history checker has no check for blocked log consumers or lost webhooks.
 - Self-repair is tested in one JVM only. The exclusion model is a random search without liveness.

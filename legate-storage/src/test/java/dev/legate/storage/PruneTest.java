@@ -17,6 +17,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.proto.StreamHead;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,6 +93,8 @@ class PruneTest extends StoreFixture {
         ProjectSnapshotChunk.newBuilder()
             .setLast(complete)
             .setApplied(node.getView().log().getApplied());
+    // A site refuses a snapshot whose records it already has.
+    chunk.getAppliedBuilder().putHeads("austin", StreamHead.newBuilder().setSequence(1).build());
     node.shard
         .reader()
         .scan(
