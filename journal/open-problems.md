@@ -4,6 +4,19 @@ Known faults, missed targets and unfinished work, as of format version 4. "Read"
 
 ## Faults and risks
 
+### Promises
+
+No checker run on this format lost an acknowledged write. The last runs took 7 to 15 minutes each.
+
+- **A refused atomic push can still change leases (P6).** It borrows another site's branch, which that site then cannot write during a cut;
+  the checker exempts those names. Once in 743,696 operations, one also left a lease row for a name that was never created.
+  `PromisesUnderFaultsTest` can rarely fail on this.
+- **No one-hour run has passed.** Two aborted after 38 and 39 minutes, with P1 to P7 intact. In both, a node needed four minutes to catch
+  up, against a limit of three. The likely cause is the checker's 1 MiB Raft log on a saturated VM.
+- An abandoned project snapshot kept a restored site in recovery for good. Only 11 restores ran after the fix, which does not confirm it.
+  One took 204 s against a limit of 180, and raised a false stall alert.
+- The fix for redirects that were refused in an undetected cut was not rechecked with the checker.
+
 ### Nodes
 
 - **A second restart at peak load did not recover through HAProxy with TLS** in four of four runs ([details](slow-nodes.md#what-still-fails)).
@@ -95,8 +108,10 @@ No target was measured on the final commit. Most figures are one or two runs of 
 ## Gaps in the tests
 
 - On two cores, only five slow test classes were run. They pass, but take 20 minutes, of which `OverloadTest` takes 8.5.
+  On three 2-vCPU VMs the checker failed each time, twice because the cluster did not start within 240 s; 0.1.0 needed 155 to 180 s.
 - Most regression tests were written with their fixes and not run against 0.1.0.
-- The history checker has no check for blocked log consumers or lost webhooks.
+- On 0.1.0, the history checker does not find overtaken statuses, late LFS objects, or failures behind one faulty node. It does not
+  cover hidden state machine failures, most repeats, or pushes to a deleted project. Its CI schedule has no delayed node or slow disk.
 - Self-repair is tested in one JVM only. The exclusion model is a random search without liveness.
 - No test of their own: the retry of a failed join or retirement, `LoadSensor`, `ChunkCopier`, the bound on SSH buffers, keepalives,
   the failure path of `FailureIsolator` on a cluster, SSH through HAProxy, a delegation during a project move, and the new alert rules.

@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -355,20 +356,34 @@ class RouteTableTest {
 
   /** Returns the nodes whose request for {@code project} appears in the logs of two nodes. */
   private static List<TestNode> findProxyingNodes(TestProject project) {
+    // Request log lines are buffered, so each attempt also searches for the earlier requests.
+    Map<String, TestNode> nodesByRequestId = new LinkedHashMap<>();
     return await()
         .atMost(TestCluster.TIMEOUT)
         .until(
-            () -> largeSite.nodes().stream().filter(node -> isProxied(node, project)).toList(),
+            () -> {
+              largeSite
+                  .nodes()
+                  .forEach(node -> nodesByRequestId.put(sendRequest(node, project), node));
+              return nodesByRequestId.entrySet().stream()
+                  .filter(request -> isProxied(request.getValue(), request.getKey()))
+                  .map(Map.Entry::getValue)
+                  .distinct()
+                  .toList();
+            },
             nodes -> !nodes.isEmpty());
   }
 
-  private static boolean isProxied(TestNode node, TestProject project) {
-    String requestId =
-        node.api(largeSite.admin())
-            .send("GET", project.apiPath("/branches"), null)
-            .headers()
-            .firstValue("X-Request-Id")
-            .orElseThrow();
+  /** Returns the request's ID. */
+  private static String sendRequest(TestNode node, TestProject project) {
+    return node.api(largeSite.admin())
+        .send("GET", project.apiPath("/branches"), null)
+        .headers()
+        .firstValue("X-Request-Id")
+        .orElseThrow();
+  }
+
+  private static boolean isProxied(TestNode node, String requestId) {
     try {
       for (TestNode other : largeSite.nodes()) {
         if (!other.equals(node)

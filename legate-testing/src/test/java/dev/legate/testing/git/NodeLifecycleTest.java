@@ -231,10 +231,14 @@ class NodeLifecycleTest {
     assertThat(refused.status()).isEqualTo(403);
     assertThat(node.api(cluster.admin()).send("GET", "/metrics", null).body())
         .contains("route=\"/metrics\",status=\"403\"");
-    assertThat(cluster.process(node).getLogFile())
-        .content()
-        .contains("request=" + refused.headers().firstValue("X-Request-Id").orElseThrow())
-        .doesNotContain(user.token(), cluster.admin().token());
+    // Request log lines are buffered.
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(cluster.process(node).getLogFile())
+                .content()
+                .contains("request=" + refused.headers().firstValue("X-Request-Id").orElseThrow())
+                .doesNotContain(user.token(), cluster.admin().token()));
   }
 
   @Test
