@@ -3,6 +3,7 @@ package dev.legate.testing.benchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
+import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
@@ -53,6 +54,7 @@ import picocli.CommandLine.ScopeType;
       LargePushBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,
+      DrainBenchmark.class,
       ReplicationBenchmark.class,
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,

@@ -10,18 +10,18 @@ import java.util.List;
 import java.util.Map;
 
 /** What the nodes of a site have used since this object's creation, according to their metrics. */
-final class SiteUsage {
+public final class SiteUsage {
   private final TestSite site;
   private final TestUser admin;
   private final List<Map<String, Double>> initialMetrics;
 
-  SiteUsage(TestSite site, TestUser admin) {
+  public SiteUsage(TestSite site, TestUser admin) {
     this.site = site;
     this.admin = admin;
     initialMetrics = scrapeNodes();
   }
 
-  String formatSummary(long operationCount) {
+  public String formatSummary(long operationCount) {
     List<Map<String, Double>> metrics = scrapeNodes();
     return "%s: %.2f ms of CPU each, %.1f commands an entry, %.0f leader changes, %% busy: %s"
         .formatted(

@@ -7,6 +7,7 @@ import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
@@ -37,10 +38,17 @@ final class PeakLoad {
 
   private final Map<TestSite, Dataset> datasets = new LinkedHashMap<>();
 
-  /** Returns the projects, the busiest first. {@code writer} can push to all of them. */
-  List<TestProject> createProjects(TestCluster cluster, TestUser writer) {
+  /** Like {@link #createProjects}, with the link's delay turned off meanwhile. */
+  List<TestProject> createProjectsWithoutDelay(TestCluster cluster, TestUser writer) {
     Duration roundTripTime = cluster.local().getNetworkConditions().roundTripTime();
     cluster.setRoundTripTime(Duration.ZERO);
+    List<TestProject> projects = createProjects(cluster, writer);
+    cluster.setRoundTripTime(roundTripTime);
+    return projects;
+  }
+
+  /** Returns the projects, the busiest first. {@code writer} can push to all of them. */
+  List<TestProject> createProjects(ClusterClient cluster, TestUser writer) {
     // A server limits the concurrent requests of one user.
     List<TestUser> owners =
         Parallel.map(Math.min(projectCount, MAX_OWNER_COUNT), _ -> cluster.createUser("owner"));
@@ -58,7 +66,6 @@ final class PeakLoad {
     datasets.put(
         cluster.replica(),
         dataset.addSite(cluster.replica().name(), remote -> moveRemote(remote, cluster.replica())));
-    cluster.setRoundTripTime(roundTripTime);
     return projects;
   }
 

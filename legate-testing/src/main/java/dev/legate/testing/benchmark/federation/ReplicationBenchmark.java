@@ -47,7 +47,7 @@ public final class ReplicationBenchmark extends FederationBenchmark {
   @Override
   void runScenario(TestCluster cluster) {
     TestUser user = cluster.createUser("developer");
-    List<TestProject> projects = load.createProjects(cluster, user);
+    List<TestProject> projects = load.createProjectsWithoutDelay(cluster, user);
     load.warmUp(duration);
     createLatencyPhase(cluster, user, projects).runFor(duration.multipliedBy(2));
 
