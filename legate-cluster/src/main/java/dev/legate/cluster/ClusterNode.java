@@ -6,7 +6,6 @@ import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.ConsensusNode;
@@ -39,6 +38,8 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -113,19 +114,21 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             id -> shards.get(id).client(),
             foundingTopology);
     RetentionEnforcer retention = new RetentionEnforcer(this, context.config(), context.meters());
+    Scheduler scheduler = context.scheduler();
     tasks =
         List.of(
-            new PeriodicTask(
+            scheduler.createTask(
                 "catalog-refresh",
                 context.config().maxCatalogStaleness().dividedBy(10),
                 catalog::sync),
-            new PeriodicTask("replica-placement", Duration.ofMillis(100), shards::reconcile),
-            new PeriodicTask("topology-controller", Duration.ofMillis(200), controller::advance),
-            new PeriodicTask(
+            scheduler.createTask("replica-placement", Duration.ofMillis(100), shards::reconcile),
+            scheduler.createTask(
+                "topology-controller", Duration.ofMillis(200), controller::advance),
+            scheduler.createTask(
                 "shard-preassignment",
                 ShardPreassigner.INTERVAL,
                 new ShardPreassigner(this, projectDirectory)::assignNextIds),
-            new PeriodicTask(
+            scheduler.createTask(
                 "load-collection",
                 Duration.ofSeconds(1),
                 () -> {
@@ -133,20 +136,26 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                     loadCollector.refreshLoads(context.topology().get());
                   }
                 }),
-            new PeriodicTask("project-moves", Duration.ofMillis(100), mover::advanceMove),
-            new PeriodicTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
-            new PeriodicTask("leader-duties", Duration.ofMillis(250), this::advanceLeadership),
-            new PeriodicTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
-            new PeriodicTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
-            new PeriodicTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
-            new PeriodicTask("request-expiry", Duration.ofSeconds(30), retention::expireRequests),
-            new PeriodicTask("record-trimming", retention.getInterval(), retention::trimLogs),
-            new PeriodicTask("object-pruning", retention.getInterval(), retention::pruneObjects));
+            scheduler.createTask("project-moves", Duration.ofMillis(100), mover::advanceMove),
+            scheduler.createTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
+            scheduler.createTask("leader-duties", Duration.ofMillis(250), this::advanceLeadership),
+            scheduler.createTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
+            scheduler.createTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
+            scheduler.createTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
+            scheduler.createTask(
+                "request-expiry", Duration.ofSeconds(30), retention::expireRequests),
+            scheduler.createTask("record-trimming", retention.getInterval(), retention::trimLogs),
+            scheduler.createTask(
+                "object-pruning", retention.getInterval(), retention::pruneObjects));
   }
 
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
   public static ClusterNode open(
-      NodeSettings settings, ClusterConfig config, NodeStore store, MeterRegistry meters)
+      NodeSettings settings,
+      ClusterConfig config,
+      NodeStore store,
+      Scheduler scheduler,
+      MeterRegistry meters)
       throws IOException {
     NodeIdentity certified = settings.tls().readIdentity();
     if (!certified.equals(settings.identity())) {
@@ -167,10 +176,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             settings,
             config,
             store,
-            new ConsensusNode(settings, config, topology),
+            new ConsensusNode(settings, config, topology, scheduler),
             topology,
             new RpcClient(settings.site(), settings.tls()),
             new Listeners(),
+            scheduler,
             meters);
     return new ClusterNode(context, localCatalog, SiteBootstrap.resume(context));
   }

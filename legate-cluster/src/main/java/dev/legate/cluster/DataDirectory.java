@@ -8,6 +8,7 @@ import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,10 +45,14 @@ public final class DataDirectory {
    * node, the node's data is set aside, and the other nodes refill it.
    */
   public static NodeStore openStore(
-      NodeSettings settings, StorageConfig config, Admission admission, MeterRegistry meters)
+      NodeSettings settings,
+      StorageConfig config,
+      Admission admission,
+      Scheduler scheduler,
+      MeterRegistry meters)
       throws IOException {
     try {
-      return NodeStore.open(settings.storeDirectory(), config, admission, meters);
+      return NodeStore.open(settings.storeDirectory(), config, admission, scheduler, meters);
     } catch (CorruptDataException e) {
       if (settings.seeds().size() < PlacementPlanner.REPLICA_COUNT) {
         throw e;
@@ -67,7 +72,7 @@ public final class DataDirectory {
           DurableFiles.syncDirectory(settings.dataDirectory());
         }
       }
-      return NodeStore.open(settings.storeDirectory(), config, admission, meters);
+      return NodeStore.open(settings.storeDirectory(), config, admission, scheduler, meters);
     }
   }
 }

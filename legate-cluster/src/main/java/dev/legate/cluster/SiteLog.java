@@ -5,7 +5,9 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.storage.ProjectObjects;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Commits commands to the shards of a site, and reads their state. */
@@ -41,6 +43,27 @@ public interface SiteLog {
 
   /** Returns a snapshot of whatever this node has applied, without contacting another node. */
   ProjectHandle readStale(long projectId);
+
+  /** Applies {@code reader} to the snapshot of {@link #read(long)}. */
+  default <T> T read(long projectId, Function<ProjectView, T> reader) {
+    try (ProjectHandle project = read(projectId)) {
+      return reader.apply(project.view());
+    }
+  }
+
+  /** Applies {@code reader} to the snapshot of {@link #readStale(long)}. */
+  default <T> T readStale(long projectId, Function<ProjectView, T> reader) {
+    try (ProjectHandle project = readStale(projectId)) {
+      return reader.apply(project.view());
+    }
+  }
+
+  /** Returns this node's live object store of a project that it holds. */
+  default ProjectObjects getObjects(long projectId) {
+    try (ProjectHandle project = readStale(projectId)) {
+      return project.objects();
+    }
+  }
 
   /** Like {@link #read}, for all projects of a shard that this node holds. */
   ShardHandle readShard(int shardId);

@@ -15,6 +15,7 @@ import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -160,7 +161,11 @@ final class TestSite implements AutoCloseable {
 
   NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
-        settings.get(node), StorageConfig.defaults(), admission, new SimpleMeterRegistry());
+        settings.get(node),
+        StorageConfig.defaults(),
+        admission,
+        Scheduler.withSystemClock(),
+        new SimpleMeterRegistry());
   }
 
   void start(String... nodes) throws IOException {
@@ -173,7 +178,9 @@ final class TestSite implements AutoCloseable {
       MeterRegistry meters = new SimpleMeterRegistry();
       ClusterNode cluster;
       try {
-        cluster = ClusterNode.open(settings.get(node), config, store, meters);
+        cluster =
+            ClusterNode.open(
+                settings.get(node), config, store, Scheduler.withSystemClock(), meters);
       } catch (IOException | RuntimeException e) {
         store.close();
         throw e;

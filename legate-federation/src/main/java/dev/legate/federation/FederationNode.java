@@ -25,7 +25,6 @@ import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
@@ -36,13 +35,16 @@ import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
 import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
-  private final Tasks tasks = new Tasks();
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final CreditIssuer credits = new CreditIssuer();
   private final LocalSite site;
   private final Links links;
@@ -62,37 +64,68 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteMembership membership;
 
   public FederationNode(
-      FederationConfig config, SiteCluster cluster, MeterRegistry meters, Clock clock) {
-    site = new LocalSite(cluster, config, clock, tasks);
-    links = new Links(site, credits, meters);
-    ProjectWatcher watcher = new ProjectWatcher(site);
-    SiteTransport transport = new SiteTransport(site, links);
-    streams = new StreamScheduler(site, links, transport, meters);
-    new StreamReceiver(site, watcher, new BacklogGate(credits)).registerMethods(transport);
+      FederationConfig config,
+      SiteCluster cluster,
+      Scheduler nodeScheduler,
+      MeterRegistry meters,
+      Clock clock) {
+    this.cluster = cluster;
+    this.scheduler = nodeScheduler.openScope();
+    this.clock = clock;
+    site = new LocalSite(cluster, config, clock);
+    links = new Links(site, cluster, config, scheduler, clock, credits, meters);
+    ProjectWatcher watcher = new ProjectWatcher(cluster, config);
+    SiteTransport transport = new SiteTransport(site, cluster, config, links);
+    streams =
+        new StreamScheduler(site, cluster, config, scheduler, clock, links, transport, meters);
+    new StreamReceiver(site, cluster, config, scheduler, watcher, new BacklogGate(credits))
+        .registerMethods(transport);
     calls =
         new SiteCalls(
             site,
+            cluster,
+            config,
+            scheduler,
             transport,
-            new CallOrdering(site, streams, new EarlyDelivery(site, transport, meters)),
+            new CallOrdering(
+                cluster,
+                streams,
+                new EarlyDelivery(site, cluster, scheduler, clock, transport, meters)),
             watcher);
-    handoffs = new HandoffLimiter(site, links, meters);
-    initializer = new ProjectInitializer(site, calls);
-    LeaseSteps leaseSteps = new LeaseSteps(site, links, handoffs, streams, calls);
-    router = new CommandRouter(site, links, transport, calls, leaseSteps, initializer, meters);
-    new ForwardReceiver(site, router, handoffs).registerMethods(calls);
+    handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
+    initializer = new ProjectInitializer(site, cluster, scheduler, calls);
+    LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
+    router =
+        new CommandRouter(
+            site,
+            cluster,
+            config,
+            scheduler,
+            clock,
+            links,
+            transport,
+            calls,
+            leaseSteps,
+            initializer,
+            meters);
+    new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
-    delegator = new Delegator(site, links, calls, initializer);
-    personalScopes = new PersonalScopes(site, links, router, delegator);
-    activity = new ActivityObserver(site, delegator, meters);
-    leaseDefaults = new LeaseDefaults(site, links, calls, router);
+    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
+    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
+    activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
+    leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
 
-    leaseReconciler = new LeaseReconciler(site, links, leaseSteps, router, activity);
+    leaseReconciler =
+        new LeaseReconciler(
+            site, cluster, config, scheduler, clock, links, leaseSteps, router, activity);
 
-    monitor = new SiteMonitor(site, links, streams, meters);
-    DigestExchange digests = new DigestExchange(site, transport, monitor);
-    verifier = new SiteVerifier(site, links, digests, monitor, meters);
-    recovery = new SiteRecovery(site, transport, digests, meters);
-    membership = new SiteMembership(site, links, recovery, initializer, delegator);
+    monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
+    DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
+    verifier = new SiteVerifier(site, scheduler, links, digests, monitor, meters);
+    recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, meters);
+    membership =
+        new SiteMembership(
+            site, cluster, config, scheduler, links, recovery, initializer, delegator);
 
     List.of(watcher, streams, handoffs, activity, leaseReconciler)
         .forEach(cluster::addRecordListener);
@@ -113,7 +146,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor.start();
     verifier.start();
     recovery.start();
-    new RescueNotifier(site).start();
+    new RescueNotifier(site, cluster, scheduler).start();
   }
 
   @Override
@@ -159,8 +192,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public CommandResult execute(Command command) {
     if (isSiteLocal(command)) {
-      return site.cluster()
-          .submit(command.toBuilder().setTimeMillis(site.clock().millis()).build());
+      return cluster.submit(command.toBuilder().setTimeMillis(clock.millis()).build());
     }
     try {
       if (command.getObjects().getObjectsCount() + command.getObjects().getFilesCount() > 0) {
@@ -255,7 +287,7 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public void close() {
-    tasks.close();
+    scheduler.close();
   }
 
   /** Returns whether {@code command} changes only data that never leaves this site. */

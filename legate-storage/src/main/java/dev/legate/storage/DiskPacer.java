@@ -1,8 +1,8 @@
 package dev.legate.storage;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.storage.db.Database;
+import dev.legate.storage.scheduler.PeriodicTask;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,9 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class DiskPacer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DiskPacer.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   /** A probe that is this much slower than the fastest one has waited in a queue. */
   private static final long MAX_QUEUEING_NANOS = Duration.ofMillis(40).toNanos();
@@ -45,9 +41,7 @@ final class DiskPacer implements AutoCloseable {
   private final RateLimiter maintenanceLimiter;
   private final LongAdder maintenanceBytes = new LongAdder();
   private final Path probeFile;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("disk-pacer").daemon().factory());
+  private final PeriodicTask task;
   private double bytesPerSecond = MAX_BYTES_PER_SECOND;
   private long fastestProbeNanos = Long.MAX_VALUE;
   private long pacedBytes;
@@ -59,9 +53,7 @@ final class DiskPacer implements AutoCloseable {
     maxMaintenanceBytesPerSecond = resources.config().maintenanceBytesPerSecond();
     maintenanceLimiter = RateLimiter.create((double) maxMaintenanceBytesPerSecond);
     this.probeFile = probeFile;
-    var _ =
-        executor.scheduleWithFixedDelay(
-            this::tryAdjustRate, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    task = resources.scheduler().repeat("disk-pacer", PROBE_INTERVAL, this::tryAdjustRate);
   }
 
   /** Returns a stream for maintenance that waits for the disk, and fails if it is interrupted. */
@@ -88,8 +80,7 @@ final class DiskPacer implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdownNow();
-    boolean _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
+    task.close();
   }
 
   private void tryAdjustRate() {

@@ -1,11 +1,13 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,7 +38,7 @@ final class Maintenance implements AutoCloseable {
   private static final Duration BLOB_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** One each for a scrub, a full repack and the short tasks. */
+  /** A full repack must leave threads for the short tasks. */
   private static final int THREAD_COUNT = 3;
 
   private final NodeResources resources;
@@ -44,6 +46,8 @@ final class Maintenance implements AutoCloseable {
   private final Path scrubMarker;
   private final Repacker repacker;
   private final Scrubber scrubber;
+  private final Scheduler scheduler;
+  private final Instant earliestScrub;
 
   /** Platform threads, because a repack would occupy a carrier of the request threads. */
   private final ScheduledThreadPoolExecutor executor =
@@ -77,20 +81,17 @@ final class Maintenance implements AutoCloseable {
     if (!Files.exists(scrubMarker)) {
       MoreFiles.touch(scrubMarker);
     }
-    long interval = resources.config().scrubInterval().toMillis();
-    long elapsed = System.currentTimeMillis() - Files.getLastModifiedTime(scrubMarker).toMillis();
-    long delay =
-        Math.clamp(
-            interval - elapsed, Math.min(interval, MIN_DELAY_AFTER_START.toMillis()), interval);
-    var _ =
-        executor.scheduleWithFixedDelay(
-            () -> tryRun("scrub", this::scrub), delay, interval, TimeUnit.MILLISECONDS);
-    var _ =
-        executor.scheduleWithFixedDelay(
-            () -> tryRun("check for blob garbage", resources.database()::adjustBlobCollection),
-            0,
-            BLOB_CHECK_INTERVAL.toMillis(),
-            TimeUnit.MILLISECONDS);
+    Duration interval = resources.config().scrubInterval();
+    earliestScrub = Instant.now().plus(Comparators.min(interval, MIN_DELAY_AFTER_START));
+    scheduler = resources.scheduler().openScope();
+    scheduler.repeat(
+        "scrub",
+        Comparators.min(interval, MIN_DELAY_AFTER_START),
+        () -> tryRun("scrub", this::scrubIfDue));
+    scheduler.repeat(
+        "blob-garbage-check",
+        BLOB_CHECK_INTERVAL,
+        () -> tryRun("check for blob garbage", resources.database()::adjustBlobCollection));
   }
 
   Repacker getRepacker() {
@@ -150,8 +151,20 @@ final class Maintenance implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    scheduler.close();
     if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT)) {
       logger.warn("Storage maintenance is still running after {}", CLOSE_TIMEOUT);
+    }
+  }
+
+  private void scrubIfDue() throws IOException {
+    Instant now = Instant.now();
+    // The marker is in the future after the clock was set back.
+    Duration markerAge =
+        Duration.between(Files.getLastModifiedTime(scrubMarker).toInstant(), now).abs();
+    if (!now.isBefore(earliestScrub)
+        && markerAge.compareTo(resources.config().scrubInterval()) >= 0) {
+      scrub();
     }
   }
 

@@ -6,6 +6,7 @@ import dev.legate.storage.db.Database;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.scheduler.Scheduler;
 
 /** What the shards of a node share. */
 record NodeResources(
@@ -14,6 +15,7 @@ record NodeResources(
     Disk disk,
     ObjectCaches caches,
     Admission admission,
+    Scheduler scheduler,
     Admission.Job maintenanceJob,
     Admission.Job transferJob,
     StorageMeters meters) {

@@ -11,6 +11,7 @@ import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +41,11 @@ public final class NodeStore implements AutoCloseable {
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
   public static NodeStore open(
-      Path directory, StorageConfig config, Admission admission, MeterRegistry meters)
+      Path directory,
+      StorageConfig config,
+      Admission admission,
+      Scheduler scheduler,
+      MeterRegistry meters)
       throws IOException {
     Path root = directory.toAbsolutePath().normalize();
     // Opened first, because its lock keeps a second process out of the directory.
@@ -57,6 +62,7 @@ public final class NodeStore implements AutoCloseable {
               disk,
               new ObjectCaches(config.objectCacheBytes()),
               admission,
+              scheduler,
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk)));

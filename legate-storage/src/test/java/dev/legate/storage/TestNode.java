@@ -22,6 +22,7 @@ import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +56,9 @@ final class TestNode implements AutoCloseable {
 
   TestNode(Path directory, StorageConfig config) throws IOException {
     this.directory = directory;
-    store = NodeStore.open(directory, config, admission, new SimpleMeterRegistry());
+    store =
+        NodeStore.open(
+            directory, config, admission, Scheduler.withSystemClock(), new SimpleMeterRegistry());
     shard = store.openShard(SHARD_ID);
     objects = shard.objects(PROJECT_ID);
     if (!getView().exists()) {

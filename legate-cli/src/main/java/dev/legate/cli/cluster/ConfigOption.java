@@ -8,6 +8,7 @@ import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ final class ConfigOption {
           config.toNodeSettings().storeDirectory(),
           config.storage(),
           new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+          Scheduler.withSystemClock(),
           new SimpleMeterRegistry());
     } catch (IOException | UncheckedIOException e) {
       throw new CommandException(

@@ -5,12 +5,12 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.backup.BackupSource.Plan;
 import dev.legate.cluster.backup.BackupSource.ShardNodes;
 import dev.legate.cluster.concurrent.Parallel;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.proto.BackupManifest.Blob;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.core.FormatVersion;
 import dev.legate.storage.proto.SnapshotFrame;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -62,8 +62,8 @@ public final class BackupWriter {
   public Result writeBackup() throws IOException {
     long startedAtMillis = System.currentTimeMillis();
     Plan plan = source.planBackup();
-    try (PeriodicTask holder = new PeriodicTask("backup-hold", HOLD_INTERVAL, source::planBackup)) {
-      holder.start();
+    try (Scheduler scheduler = Scheduler.withSystemClock()) {
+      scheduler.repeat("backup-hold", HOLD_INTERVAL, source::planBackup);
       return copySite(plan, startedAtMillis);
     }
   }

@@ -2,6 +2,7 @@ package dev.legate.cluster.concurrent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.legate.storage.scheduler.Scheduler;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,7 +27,8 @@ public final class CarrierWatchdog {
 
   /** Watches the scheduler until the JVM exits. */
   public static void startWatching() {
-    new PeriodicTask("carrier-watchdog", PROBE_INTERVAL, CarrierWatchdog::probeScheduler).start();
+    Scheduler.withSystemClock()
+        .repeat("carrier-watchdog", PROBE_INTERVAL, CarrierWatchdog::probeScheduler);
   }
 
   private static void probeScheduler() throws InterruptedException {

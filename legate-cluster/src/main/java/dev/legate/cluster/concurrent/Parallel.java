@@ -2,8 +2,9 @@ package dev.legate.cluster.concurrent;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +21,34 @@ public final class Parallel {
   private Parallel() {}
 
   /**
-   * Applies {@code function} to each key, and throws the first failure once all calls have ended.
+   * Returns the results in the order of {@code inputs}, or throws the first failure once all calls
+   * have ended.
    */
-  public static <K, V> Map<K, V> computeAll(Set<K> keys, Function<K, V> function) {
-    if (keys.size() <= 1) {
-      return Maps.toMap(keys, function::apply);
+  public static <T, R> List<R> mapAll(Collection<T> inputs, Function<T, R> function) {
+    if (inputs.size() <= 1) {
+      return inputs.stream().map(function).toList();
     }
-    Map<K, Future<V>> futures;
+    List<Future<R>> futures;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      futures = Maps.toMap(keys, key -> executor.submit(() -> function.apply(key)));
+      futures = inputs.stream().map(input -> executor.submit(() -> function.apply(input))).toList();
     }
-    return ImmutableMap.copyOf(Maps.transformValues(futures, Parallel::getResult));
+    return futures.stream().map(Parallel::getResult).toList();
+  }
+
+  /** Like {@link #mapAll}, with the results by key. */
+  public static <K, V> Map<K, V> computeAll(Set<K> keys, Function<K, V> function) {
+    return ImmutableMap.copyOf(mapAll(keys, key -> Map.entry(key, function.apply(key))));
+  }
+
+  /** Like {@link #mapAll}, without results. */
+  public static <T> void runAll(Collection<T> inputs, Consumer<T> action) {
+    var _ =
+        mapAll(
+            inputs,
+            input -> {
+              action.accept(input);
+              return input;
+            });
   }
 
   /** Handles one input of {@link #forEach}. */

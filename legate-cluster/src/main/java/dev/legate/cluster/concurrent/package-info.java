@@ -1,2 +1,2 @@
-/** Deadlines, shared calls and periodic tasks. */
+/** Deadlines, and shared and parallel calls. */
 package dev.legate.cluster.concurrent;

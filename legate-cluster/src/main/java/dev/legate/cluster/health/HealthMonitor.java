@@ -2,8 +2,9 @@ package dev.legate.cluster.health;
 
 import com.google.common.base.Stopwatch;
 import dev.legate.cluster.NodeAddress;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.NodeHealth;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -49,7 +50,8 @@ public final class HealthMonitor implements AutoCloseable {
       String self,
       Path probeFile,
       Supplier<List<NodeAddress>> nodes,
-      Function<String, CompletableFuture<NodeHealth>> ping) {
+      Function<String, CompletableFuture<NodeHealth>> ping,
+      Scheduler scheduler) {
     this.self = self;
     this.nodes = nodes;
     this.ping = ping;
@@ -57,8 +59,8 @@ public final class HealthMonitor implements AutoCloseable {
     policy = new WithdrawalPolicy(self);
     tasks =
         List.of(
-            new PeriodicTask("peer-pings", PING_INTERVAL, this::runRound),
-            new PeriodicTask("disk-probe", DISK_PROBE_INTERVAL, disk::measureWrite));
+            scheduler.createTask("peer-pings", PING_INTERVAL, this::runRound),
+            scheduler.createTask("disk-probe", DISK_PROBE_INTERVAL, disk::measureWrite));
   }
 
   /**

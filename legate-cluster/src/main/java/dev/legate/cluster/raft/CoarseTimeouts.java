@@ -3,7 +3,8 @@ package dev.legate.cluster.raft;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,13 @@ final class CoarseTimeouts implements AutoCloseable {
   }
 
   private final Queue<Timeout<?>> timeouts = new ConcurrentLinkedQueue<>();
-  private final PeriodicTask task =
-      new PeriodicTask("raft-timeouts", CHECK_INTERVAL, this::runCheck);
+  private final PeriodicTask task;
   private final RetainedSignal signal = new RetainedSignal();
   private volatile boolean closed;
+
+  CoarseTimeouts(Scheduler scheduler) {
+    task = scheduler.createTask("raft-timeouts", CHECK_INTERVAL, this::runCheck);
+  }
 
   void start() {
     task.start();

@@ -6,13 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -51,12 +52,12 @@ public final class ConsensusNode implements AutoCloseable {
   private final HealthMonitor health;
   private final PeerRouter router;
   private final PeerServer server;
-  private final CoarseTimeouts timeouts = new CoarseTimeouts();
+  private final CoarseTimeouts timeouts;
   private final ElectionTimeout electionTimeout;
   private final HeartbeatTicker ticker;
   private final DiskGenerations generations;
-  private final PeriodicTask generationTask =
-      new PeriodicTask("raft-generations", GENERATION_INTERVAL, this::exchangeGenerations);
+  private final Scheduler scheduler;
+  private final PeriodicTask generationTask;
   private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
   private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls =
       new ConcurrentHashMap<>();
@@ -65,11 +66,16 @@ public final class ConsensusNode implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
   private volatile boolean starting = true;
 
-  public ConsensusNode(NodeSettings settings, ClusterConfig config, PeerDirectory peers)
+  public ConsensusNode(
+      NodeSettings settings, ClusterConfig config, PeerDirectory peers, Scheduler scheduler)
       throws IOException {
     this.settings = settings;
     this.config = config;
     this.peers = peers;
+    this.scheduler = scheduler;
+    timeouts = new CoarseTimeouts(scheduler);
+    generationTask =
+        scheduler.createTask("raft-generations", GENERATION_INTERVAL, this::exchangeGenerations);
     electionTimeout = new ElectionTimeout(config.electionTimeout());
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
@@ -79,9 +85,10 @@ public final class ConsensusNode implements AutoCloseable {
             nodeName(),
             GroupDirectory.resolveParent(settings.dataDirectory()).resolve("disk-probe"),
             peers::listNodes,
-            this::sendPing);
+            this::sendPing,
+            scheduler);
     router = new PeerRouter(client, health);
-    ticker = new HeartbeatTicker(groups.values(), electionTimeout);
+    ticker = new HeartbeatTicker(groups.values(), electionTimeout, scheduler);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -183,6 +190,10 @@ public final class ConsensusNode implements AutoCloseable {
 
   DiskGenerations generations() {
     return generations;
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
   }
 
   CoarseTimeouts timeouts() {

@@ -2,7 +2,8 @@ package dev.legate.cluster.raft;
 
 import com.google.common.collect.Comparators;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
 
@@ -18,11 +19,11 @@ final class HeartbeatTicker implements AutoCloseable {
   private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
   /** Serves the live view {@code groups}. */
-  HeartbeatTicker(Collection<RatisGroup> groups, ElectionTimeout timeout) {
+  HeartbeatTicker(Collection<RatisGroup> groups, ElectionTimeout timeout, Scheduler scheduler) {
     this.groups = groups;
     this.timeout = timeout;
     tickInterval = Comparators.min(MAX_TICK_INTERVAL, timeout.getHeartbeatInterval().dividedBy(3));
-    task = new PeriodicTask("raft-ticker", tickInterval, this::runTick);
+    task = scheduler.createTask("raft-ticker", tickInterval, this::runTick);
   }
 
   void start() {

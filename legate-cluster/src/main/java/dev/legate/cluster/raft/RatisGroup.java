@@ -9,11 +9,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.storage.LogPosition;
+import dev.legate.storage.scheduler.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,7 +130,10 @@ final class RatisGroup implements ConsensusGroup {
     stallDetector = new StallDetector(consensus, groupId, this, monitorInterval);
     exclusionProposer =
         new ExclusionProposer(consensus, groupId, this, applier, division, monitorInterval);
-    monitor = new PeriodicTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
+    monitor =
+        consensus
+            .scheduler()
+            .createTask("raft-monitor-" + groupId, monitorInterval, this::monitorMember);
   }
 
   void startMonitor() {

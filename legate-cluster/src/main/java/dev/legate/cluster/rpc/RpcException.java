@@ -1,9 +1,10 @@
 package dev.legate.cluster.rpc;
 
+import dev.legate.storage.scheduler.Outage;
 import org.jspecify.annotations.Nullable;
 
 /** A call failed, timed out or was cancelled. */
-public final class RpcException extends RuntimeException {
+public final class RpcException extends RuntimeException implements Outage {
   private static final long serialVersionUID = 1L;
 
   private final boolean possiblyDelivered;

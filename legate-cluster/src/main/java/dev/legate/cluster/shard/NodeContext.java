@@ -12,6 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,7 @@ public record NodeContext(
     SiteTopology topology,
     RpcClient rpcClient,
     Listeners listeners,
+    Scheduler scheduler,
     MeterRegistry meters) {
   /** The purpose of the connection for small calls. */
   public static final String CONTROL_CHANNEL = "cluster-control";

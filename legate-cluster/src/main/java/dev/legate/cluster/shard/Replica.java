@@ -5,7 +5,6 @@ import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupClient;
@@ -14,6 +13,7 @@ import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ShardStore;
+import dev.legate.storage.scheduler.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +74,8 @@ final class Replica implements AutoCloseable {
             context.meters().counter("legate.cluster.internal.errors")::increment);
     compactor = new LogCompactor(store, applier, context.config().raftLogRetentionBytes());
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
-    supervisor = new PeriodicTask("replica-" + shardId, Duration.ZERO, this::supervise);
+    supervisor =
+        context.scheduler().createTask("replica-" + shardId, Duration.ZERO, this::supervise);
   }
 
   void start() {

@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.policy.NumberReservations;
@@ -22,6 +23,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DigestList;
@@ -66,14 +68,22 @@ public final class DigestExchange {
   }
 
   private final LocalSite site;
+  private final SiteCluster cluster;
   private final SiteTransport transport;
   private final ShardQueries<DigestRequest, DigestList> queries;
 
-  public DigestExchange(LocalSite site, SiteTransport transport, SiteMonitor monitor) {
+  public DigestExchange(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      SiteTransport transport,
+      SiteMonitor monitor) {
     this.site = site;
+    this.cluster = cluster;
     this.transport = transport;
     this.queries =
-        new ShardQueries<>(site, DIGEST, site.config().progressTimeout(), this::digestHeldProjects);
+        new ShardQueries<>(
+            site, cluster, DIGEST, config.progressTimeout(), this::digestHeldProjects);
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
@@ -142,7 +152,7 @@ public final class DigestExchange {
     ListMultimap<Integer, ProjectDigest> digestsByShard = groupByShard(request);
     List<DigestList> responses =
         queries.queryShards(
-            site.cluster().listShards().stream()
+            cluster.listShards().stream()
                 .filter(shard -> digestsByShard.containsKey(shard.shardId()))
                 .toList(),
             shardIds -> {
@@ -169,7 +179,7 @@ public final class DigestExchange {
           if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
             grantNumbers(shardId, request, peerDigests);
           }
-          try (ShardHandle shard = site.cluster().readShard(shardId)) {
+          try (ShardHandle shard = cluster.readShard(shardId)) {
             for (ProjectDigest digest : peerDigests) {
               response.addDigests(
                   computeDigest(shard.requireProject(digest.getProjectId()), request));
@@ -185,7 +195,7 @@ public final class DigestExchange {
     String peer = request.getPeer();
     boolean recovering = site.isRecovering();
     List<Command> commands = new ArrayList<>();
-    try (ShardHandle shard = site.cluster().readShard(shardId)) {
+    try (ShardHandle shard = cluster.readShard(shardId)) {
       for (ProjectDigest digest : peerDigests) {
         ProjectView view = shard.requireProject(digest.getProjectId());
         Acknowledge acknowledge =
@@ -205,7 +215,7 @@ public final class DigestExchange {
       }
     }
     if (!commands.isEmpty()) {
-      site.cluster().submitAll(commands);
+      cluster.submitAll(commands);
     }
   }
 
@@ -214,7 +224,7 @@ public final class DigestExchange {
     // A recovering primary may still lack records of the replica that a third site holds.
     site.requireWritable();
     List<Command> commands = new ArrayList<>();
-    try (ShardHandle shard = site.cluster().readShard(shardId)) {
+    try (ShardHandle shard = cluster.readShard(shardId)) {
       for (ProjectDigest digest : peerDigests) {
         ProjectView view = shard.requireProject(digest.getProjectId());
         if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
@@ -230,7 +240,7 @@ public final class DigestExchange {
 
   private ListMultimap<Integer, ProjectDigest> groupByShard(DigestRequest request) {
     return Multimaps.index(
-        request.getDigestsList(), digest -> site.cluster().locate(digest.getProjectId()).shardId());
+        request.getDigestsList(), digest -> cluster.locate(digest.getProjectId()).shardId());
   }
 
   private static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {

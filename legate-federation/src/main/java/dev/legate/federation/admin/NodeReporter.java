@@ -3,6 +3,8 @@ package dev.legate.federation.admin;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.PeerState;
@@ -19,6 +21,7 @@ import dev.legate.federation.stream.DeliveryMeters;
 import dev.legate.federation.stream.StreamScheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,8 @@ final class NodeReporter {
   private static final Logger logger = LoggerFactory.getLogger(NodeReporter.class);
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Clock clock;
   private final Links links;
   private final StreamScheduler streams;
   private final MeterRegistry meters;
@@ -35,8 +40,16 @@ final class NodeReporter {
   /** Covers the shards that this node leads, so that a sum over nodes counts each shard once. */
   private volatile NodeReport ledShards = NodeReport.getDefaultInstance();
 
-  NodeReporter(LocalSite site, Links links, StreamScheduler streams, MeterRegistry meters) {
+  NodeReporter(
+      LocalSite site,
+      SiteCluster cluster,
+      Clock clock,
+      Links links,
+      StreamScheduler streams,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.clock = clock;
     this.links = links;
     this.streams = streams;
     this.meters = meters;
@@ -46,9 +59,7 @@ final class NodeReporter {
   NodeReport createReport(ReportRequest request) {
     NodeReport.Builder report =
         NodeReport.newBuilder().putAllStreamFaults(streams.listPeerFaults());
-    site.tasks()
-        .mapConcurrently(
-            request.getShardIdsList(), shardId -> describeShard(site.cluster().readShard(shardId)))
+    Parallel.mapAll(request.getShardIdsList(), shardId -> describeShard(cluster.readShard(shardId)))
         .forEach(shard -> addShard(report, shard));
     for (PeerLink link : links.list()) {
       PeerState state = link.getState();
@@ -72,9 +83,9 @@ final class NodeReporter {
   void measureLedShards() {
     NodeReport.Builder report =
         NodeReport.newBuilder().putAllStreamFaults(streams.listPeerFaults());
-    for (ShardLocation shard : site.cluster().listShards()) {
-      if (site.cluster().isLeader(shard.shardId())) {
-        addShard(report, describeShard(site.cluster().readShardStale(shard.shardId())));
+    for (ShardLocation shard : cluster.listShards()) {
+      if (cluster.isLeader(shard.shardId())) {
+        addShard(report, describeShard(cluster.readShardStale(shard.shardId())));
       }
     }
     Maps.difference(report.getStreamFaultsMap(), ledShards.getStreamFaultsMap())
@@ -136,8 +147,7 @@ final class NodeReporter {
             .setProjectCount(1);
     log.findOldestMissing(outbox.getAcknowledged())
         .ifPresent(oldest ->
-            totals.setLagMillis(
-                Math.max(0, site.clock().millis() - oldest.record().getTimeMillis())));
+            totals.setLagMillis(Math.max(0, clock.millis() - oldest.record().getTimeMillis())));
     return totals.build();
   }
 

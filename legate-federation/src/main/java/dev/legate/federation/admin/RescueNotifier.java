@@ -4,11 +4,13 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -21,13 +23,17 @@ public final class RescueNotifier {
   private static final int MAX_NOTICES_PER_POLL = 200;
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
 
-  public RescueNotifier(LocalSite site) {
+  public RescueNotifier(LocalSite site, SiteCluster cluster, Scheduler scheduler) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
   }
 
   public void start() {
-    site.tasks().repeat("publish rescue notices", POLL_INTERVAL, this::publishNotices);
+    scheduler.repeat("publish-rescue-notices", POLL_INTERVAL, this::publishNotices);
   }
 
   private void publishNotices() {
@@ -35,15 +41,15 @@ public final class RescueNotifier {
       return;
     }
     site.requireWritable();
-    site.cluster().listShards().stream()
+    cluster.listShards().stream()
         .map(ShardLocation::shardId)
-        .filter(site.cluster()::isLeader)
+        .filter(cluster::isLeader)
         .forEach(this::publishShardNotices);
   }
 
   private void publishShardNotices(int shardId) {
     List<RescueNotice> notices;
-    try (ShardHandle shard = site.cluster().readShardStale(shardId)) {
+    try (ShardHandle shard = cluster.readShardStale(shardId)) {
       notices = shard.view().listQueuedRescueNotices(MAX_NOTICES_PER_POLL);
     }
     // After a crash between the two steps, the request ID keeps a dismissed notice from returning.
@@ -62,7 +68,7 @@ public final class RescueNotifier {
 
   private void submitAll(
       List<RescueNotice> notices, Function<RescueNotice, Command.Builder> createCommand) {
-    site.cluster()
+    cluster
         .submitAll(notices.stream().map(createCommand).map(Command.Builder::build).toList())
         .forEach(RefusedException::requireAccepted);
   }

@@ -2,6 +2,8 @@ package dev.legate.federation.admin;
 
 import com.google.protobuf.Message;
 import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.RefusedException;
@@ -21,27 +23,32 @@ import java.util.stream.Collectors;
 /** Runs a query on nodes of this site, with one request for each node that it involves. */
 final class ShardQueries<Q extends Message, R extends Message> {
   private final LocalSite site;
+  private final SiteCluster cluster;
   private final RpcMethod<Q, R> method;
   private final Duration timeout;
   private final Function<Q, R> handler;
 
-  ShardQueries(LocalSite site, RpcMethod<Q, R> method, Duration timeout, Function<Q, R> handler) {
+  ShardQueries(
+      LocalSite site,
+      SiteCluster cluster,
+      RpcMethod<Q, R> method,
+      Duration timeout,
+      Function<Q, R> handler) {
     this.site = site;
+    this.cluster = cluster;
     this.method = method;
     this.timeout = timeout;
     this.handler = handler;
-    site.cluster().rpcServer().register(method, (_, request) -> handler.apply(request));
+    cluster.rpcServer().register(method, (_, request) -> handler.apply(request));
   }
 
   /** Returns the node's response, or empty if it is down or cannot serve the request. */
   Optional<R> queryNode(String nodeName, Q request, Duration nodeTimeout) {
     try {
       return Optional.of(
-          nodeName.equals(site.cluster().nodeName())
+          nodeName.equals(cluster.nodeName())
               ? handler.apply(request)
-              : site.cluster()
-                  .getChannel(nodeName, "federation")
-                  .call(method, request, nodeTimeout));
+              : cluster.getChannel(nodeName, "federation").call(method, request, nodeTimeout));
     } catch (RpcException | RefusedException e) {
       return Optional.empty();
     }
@@ -61,11 +68,9 @@ final class ShardQueries<Q extends Message, R extends Message> {
                       Collectors.mapping(ShardLocation::shardId, Collectors.toList())));
       List<Map.Entry<String, List<Integer>>> queries = List.copyOf(shardIdsByNode.entrySet());
       List<Optional<R>> results =
-          site.tasks()
-              .mapConcurrently(
-                  queries,
-                  query ->
-                      queryNode(query.getKey(), createRequest.apply(query.getValue()), timeout));
+          Parallel.mapAll(
+              queries,
+              query -> queryNode(query.getKey(), createRequest.apply(query.getValue()), timeout));
       for (int i = 0; i < queries.size(); i++) {
         Map.Entry<String, List<Integer>> query = queries.get(i);
         Optional<R> result = results.get(i);
@@ -88,7 +93,7 @@ final class ShardQueries<Q extends Message, R extends Message> {
           Code.UNAVAILABLE,
           "shard %d of %s is unavailable".formatted(shard.shardId(), site.name()));
     }
-    String self = site.cluster().nodeName();
+    String self = cluster.nodeName();
     return nodes.contains(self) ? self : nodes.getFirst();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
@@ -17,6 +18,7 @@ import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.write.ProjectInitializer;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,9 @@ import java.util.Optional;
  */
 public final class SiteMembership {
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Links links;
   private final SiteRecovery recovery;
   private final ProjectInitializer initializer;
@@ -34,11 +39,17 @@ public final class SiteMembership {
 
   public SiteMembership(
       LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
+      Scheduler scheduler,
       Links links,
       SiteRecovery recovery,
       ProjectInitializer initializer,
       Delegator delegator) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.links = links;
     this.recovery = recovery;
     this.initializer = initializer;
@@ -47,7 +58,7 @@ public final class SiteMembership {
 
   /** Returns all sites in the order of joining, including retired ones. */
   public List<SiteState> listSites() {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     return site.loadTopology().members();
   }
 
@@ -100,12 +111,12 @@ public final class SiteMembership {
 
   private void commitToCatalog(Command.Builder command) {
     site.requireWritable();
-    requireAccepted(site.cluster().submit(command.build()));
-    site.tasks().start("follow the topology", links::followTopology);
+    requireAccepted(cluster.submit(command.build()));
+    scheduler.start("follow the topology", links::followTopology);
   }
 
   private Topology requirePrimary() {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     Topology topology = site.loadTopology();
     if (!topology.isPrimary()) {
       throw new RefusedException(
@@ -118,7 +129,7 @@ public final class SiteMembership {
     try {
       NodeIdentity.checkName("site", name);
       checkArgument(
-          !addressesByNode.isEmpty() || site.config().addresses().containsKey(name),
+          !addressesByNode.isEmpty() || config.addresses().containsKey(name),
           "site %s needs the address of at least one node",
           name);
       addressesByNode.forEach(

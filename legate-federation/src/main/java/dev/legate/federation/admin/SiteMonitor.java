@@ -3,10 +3,13 @@ package dev.legate.federation.admin;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Iterables;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.SiteStatus;
 import dev.legate.federation.link.Links;
@@ -19,8 +22,10 @@ import dev.legate.federation.proto.ReportRequest;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -45,6 +50,9 @@ public final class SiteMonitor {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Links links;
   private final MeterRegistry meters;
   private final NodeReporter reporter;
@@ -52,26 +60,36 @@ public final class SiteMonitor {
   private final Set<String> meteredPeers = new HashSet<>();
   private volatile List<NodeReport> lastReports = List.of();
 
-  public SiteMonitor(LocalSite site, Links links, StreamScheduler streams, MeterRegistry meters) {
+  public SiteMonitor(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
+      Links links,
+      StreamScheduler streams,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.links = links;
     this.meters = meters;
-    this.reporter = new NodeReporter(site, links, streams, meters);
-    this.queries = new ShardQueries<>(site, REPORT, SHARD_TIMEOUT, reporter::createReport);
+    this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
+    this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
   }
 
   public void start() {
-    site.tasks().repeat("monitor the site", POLL_INTERVAL, this::pollNodes);
+    scheduler.repeat("monitor-site", POLL_INTERVAL, this::pollNodes);
   }
 
   /** Counts every record that was acknowledged to a client before the call. */
   public SiteStatus getStatus() {
     List<NodeReport> shardReports =
-        site.cluster()
-            .queryAllShards(() ->
-                queries.queryShards(
-                    site.cluster().listShards(),
-                    shardIds -> ReportRequest.newBuilder().addAllShardIds(shardIds).build()));
+        cluster.queryAllShards(() ->
+            queries.queryShards(
+                cluster.listShards(),
+                shardIds -> ReportRequest.newBuilder().addAllShardIds(shardIds).build()));
     List<NodeReport> nodeReports = queryNodes();
     Map<Long, String> faults = new TreeMap<>();
     Iterables.concat(nodeReports, shardReports)
@@ -96,7 +114,7 @@ public final class SiteMonitor {
 
   /** Refuses with OVERLOADED while the outbox for any peer is above its limit. */
   public void requireOutboxSpace() {
-    long limitBytes = site.config().outboxLimitBytes();
+    long limitBytes = config.outboxLimitBytes();
     for (String peer : site.topology().listPeers()) {
       long pendingBytes =
           streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum();
@@ -170,7 +188,7 @@ public final class SiteMonitor {
    */
   private LinkState updateLinkState(String peer, List<NodeReport> reports) {
     LinkState stored =
-        Messages.readLocal(site.cluster().catalog(), LINK_PREFIX + peer, LinkState.parser());
+        Messages.readLocal(cluster.catalog(), LINK_PREFIX + peer, LinkState.parser());
     List<LinkState> states = streamLinks(reports, peer).map(LinkReport::getState).toList();
     if (states.isEmpty()
         || states.stream().anyMatch(state -> state.getConnected() == stored.getConnected())) {
@@ -182,10 +200,8 @@ public final class SiteMonitor {
   }
 
   private List<NodeReport> queryNodes() {
-    return site
-        .tasks()
-        .mapConcurrently(
-            site.cluster().listNodes(),
+    return Parallel.mapAll(
+            cluster.listNodes(),
             node ->
                 queries.queryNode(node.name(), ReportRequest.getDefaultInstance(), NODE_TIMEOUT))
         .stream()

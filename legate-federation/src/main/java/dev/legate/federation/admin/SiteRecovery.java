@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Acknowledge;
@@ -17,8 +18,9 @@ import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.admin.DigestExchange.DigestPair;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -47,13 +49,22 @@ public final class SiteRecovery {
   private static final String ABANDONED_PREFIX = "federation/abandoned/";
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
   private final SiteTransport transport;
   private final DigestExchange digests;
   private volatile boolean readOnly;
 
   public SiteRecovery(
-      LocalSite site, SiteTransport transport, DigestExchange digests, MeterRegistry meters) {
+      LocalSite site,
+      SiteCluster cluster,
+      Scheduler scheduler,
+      SiteTransport transport,
+      DigestExchange digests,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.transport = transport;
     this.digests = digests;
     transport.register(
@@ -64,7 +75,7 @@ public final class SiteRecovery {
   }
 
   public void start() {
-    site.tasks().repeat("recover after a restore", POLL_INTERVAL, this::recoverIfRestored);
+    scheduler.repeat("recover-after-restore", POLL_INTERVAL, this::recoverIfRestored);
   }
 
   /**
@@ -98,7 +109,7 @@ public final class SiteRecovery {
   }
 
   private RestoreMarker readMarker() {
-    return RestoreMarker.read(site.cluster().syncCatalog());
+    return RestoreMarker.read(cluster.syncCatalog());
   }
 
   private RestoreMarker createCountMarker(int restoresSinceBackup) {
@@ -124,7 +135,7 @@ public final class SiteRecovery {
   private void recoverIfRestored() {
     boolean recovering = site.isRecovering();
     readOnly = recovering || site.getIncarnation(site.name()) > ReviewNumbers.MAX_INCARNATION;
-    if (site.cluster().dataLossMarker().isPresent()) {
+    if (cluster.dataLossMarker().isPresent()) {
       announceDataLoss();
     }
     if (!recovering || !site.isCoordinator()) {
@@ -135,7 +146,7 @@ public final class SiteRecovery {
     peers.forEach(peer -> announceIncarnation(peer, incarnation));
     // The catalog names the projects and the sites that were added after the backup.
     recoverProjects(peers, List.of(CATALOG_ID));
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     if (!peers.containsAll(listRequiredPeers())) {
       return;
     }
@@ -177,9 +188,9 @@ public final class SiteRecovery {
     // A recovery that has taken its incarnation starts again, because it may be past this shard.
     if (!marker.needsIncarnation()) {
       site.writeLocal(CATALOG_ID, marker.planReplacement(RestoreMarker.ANNOUNCED));
-      site.cluster().syncCatalog();
+      cluster.syncCatalog();
     }
-    site.cluster().dataLossMarker().delete();
+    cluster.dataLossMarker().delete();
   }
 
   private List<String> listRequiredPeers() {
@@ -187,7 +198,7 @@ public final class SiteRecovery {
   }
 
   private boolean isAbandoned(String peer) {
-    return site.cluster().catalog().local().find(ABANDONED_PREFIX + peer).isPresent();
+    return cluster.catalog().local().find(ABANDONED_PREFIX + peer).isPresent();
   }
 
   private int takeIncarnation(List<String> peers) {
@@ -206,7 +217,7 @@ public final class SiteRecovery {
         CATALOG_ID,
         LocalSite.putIncarnation(site.name(), incarnation),
         marker.planReplacement(RestoreMarker.ADOPTED));
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     logger.info("Site {} is recovering as incarnation {} from {}", site.name(), incarnation, peers);
     return incarnation;
   }
@@ -220,7 +231,7 @@ public final class SiteRecovery {
   }
 
   private Int32Value storePeerIncarnation(String peer, int incarnation) {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     int known = site.getIncarnation(peer);
     if (incarnation > known) {
       site.writeLocal(CATALOG_ID, LocalSite.putIncarnation(peer, incarnation));
@@ -236,7 +247,7 @@ public final class SiteRecovery {
       Map<Long, VersionVector> targets = new HashMap<>();
       List<Long> remainingIds = requestRecords(peer, projectIds, targets);
       while (!remainingIds.isEmpty()) {
-        Tasks.sleep(POLL_INTERVAL);
+        Blocking.sleep(POLL_INTERVAL);
         remainingIds = requestRecords(peer, remainingIds, targets);
       }
     }

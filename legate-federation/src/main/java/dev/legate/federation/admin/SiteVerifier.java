@@ -10,6 +10,7 @@ import dev.legate.federation.admin.DigestExchange.DigestPair;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -52,6 +53,7 @@ public final class SiteVerifier {
   private record Handshake(Instant connectedSince, Deadline expiry) {}
 
   private final LocalSite site;
+  private final Scheduler scheduler;
   private final Links links;
   private final DigestExchange digests;
   private final SiteMonitor monitor;
@@ -61,11 +63,13 @@ public final class SiteVerifier {
 
   public SiteVerifier(
       LocalSite site,
+      Scheduler scheduler,
       Links links,
       DigestExchange digests,
       SiteMonitor monitor,
       MeterRegistry meters) {
     this.site = site;
+    this.scheduler = scheduler;
     this.links = links;
     this.digests = digests;
     this.monitor = monitor;
@@ -74,7 +78,7 @@ public final class SiteVerifier {
   }
 
   public void start() {
-    site.tasks().repeat("reconnection handshake", POLL_INTERVAL, this::runDueHandshakes);
+    scheduler.repeat("reconnection-handshake", POLL_INTERVAL, this::runDueHandshakes);
   }
 
   /**

@@ -3,12 +3,14 @@ package dev.legate.federation.link;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
@@ -16,8 +18,10 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +36,33 @@ public final class Links {
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final CreditIssuer credits;
   private final MeterRegistry meters;
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
   private final Set<String> meteredPeers = ConcurrentHashMap.newKeySet();
 
-  public Links(LocalSite site, CreditIssuer credits, MeterRegistry meters) {
+  public Links(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
+      CreditIssuer credits,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.credits = credits;
     this.meters = meters;
-    site.cluster().rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
-    site.cluster().rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
-    site.cluster()
+    cluster.rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
+    cluster.rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
+    cluster
         .rpcServer()
         .refuseNonMembers(caller ->
             linksByPeer.values().stream().anyMatch(link -> link.reportsNonMember(caller)));
@@ -52,23 +71,22 @@ public final class Links {
   public void start() {
     // The configured links open before the catalog is readable, which takes an election.
     for (String peer : site.topology().listPeers()) {
-      Map<String, String> addresses = site.config().addresses().get(peer);
+      Map<String, String> addresses = config.addresses().get(peer);
       if (addresses != null) {
         openLink(peer, addresses);
       }
     }
     LoadSensor load = new LoadSensor(meters);
-    Duration interval = site.config().heartbeatInterval();
-    site.tasks().repeat("follow the topology", interval, this::followTopology);
-    site.tasks()
-        .repeat(
-            "measure congestion",
-            interval,
-            () ->
-                credits.closeInterval(
-                    list().stream().allMatch(PeerLink::isConnected),
-                    site.cluster().isDiskBehind(),
-                    load.measureLevel()));
+    Duration interval = config.heartbeatInterval();
+    scheduler.repeat("follow-topology", interval, this::followTopology);
+    scheduler.repeat(
+        "measure-congestion",
+        interval,
+        () ->
+            credits.closeInterval(
+                list().stream().allMatch(PeerLink::isConnected),
+                cluster.isDiskBehind(),
+                load.measureLevel()));
   }
 
   /** Returns the links in the order in which their sites joined. */
@@ -84,7 +102,7 @@ public final class Links {
   public PeerState getState(String destination) {
     return findTo(destination)
         .map(PeerLink::getState)
-        .orElseGet(() -> new PeerState(destination, false, site.clock().instant(), Duration.ZERO));
+        .orElseGet(() -> new PeerState(destination, false, clock.instant(), Duration.ZERO));
   }
 
   /** Returns the link towards {@code destination}, or refuses with SITE_DISCONNECTED. */
@@ -116,7 +134,7 @@ public final class Links {
 
   /** Opens links to sites that joined, and closes those to sites that were retired. */
   public void followTopology() {
-    updateLinks(site.cluster().catalog());
+    updateLinks(cluster.catalog());
     if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
       site.markRetired();
     }
@@ -141,11 +159,11 @@ public final class Links {
   private Map<String, String> getAddresses(ProjectView catalog, String peer) {
     SiteAddresses added =
         Messages.readLocal(catalog, ADDRESSES_PREFIX + peer, SiteAddresses.parser());
-    return site.config().addresses().getOrDefault(peer, added.getAddressesByNodeMap());
+    return config.addresses().getOrDefault(peer, added.getAddressesByNodeMap());
   }
 
   private void openLink(String peer, Map<String, String> addresses) {
-    PeerLink link = new PeerLink(site, peer, addresses);
+    PeerLink link = new PeerLink(cluster, config, scheduler, clock, peer, addresses);
     linksByPeer.put(peer, link);
     link.start();
     if (meteredPeers.add(peer)) {
@@ -179,7 +197,7 @@ public final class Links {
             new RefusedException(
                 Code.UNAVAILABLE,
                 "%s has no address for node %s of %s"
-                    .formatted(site.cluster().nodeName(), call.getNode(), call.getPeer())))
+                    .formatted(cluster.nodeName(), call.getNode(), call.getPeer())))
         .relayCall(call);
   }
 
@@ -189,10 +207,10 @@ public final class Links {
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());
     return HeartbeatReply.newBuilder()
-        .setReady(site.cluster().isReady() && site.tasks().isRunning())
+        .setReady(cluster.isReady() && scheduler.isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
-        .addAllRemovedNodes(site.cluster().listRemovedNodes())
-        .addAllMemberNodes(Lists.transform(site.cluster().listNodes(), NodeAddress::name))
+        .addAllRemovedNodes(cluster.listRemovedNodes())
+        .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name))
         .setRetired(site.topology().listRetiredSites().contains(caller.site()))
         .build();
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -14,8 +15,9 @@ import dev.legate.federation.PeerState;
 import dev.legate.federation.link.PeerNode.Contact;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.federation.site.Blocking;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -49,7 +51,10 @@ public final class PeerLink {
   /** Every node calls every node of the peer, so a large peer's nodes are called less often. */
   private static final int NODES_PER_HEARTBEAT_INTERVAL = 6;
 
-  private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final String peer;
   private final Map<String, String> addresses;
   private final List<PeerNode> nodes;
@@ -74,24 +79,34 @@ public final class PeerLink {
   private volatile boolean relayed;
   private volatile boolean closed;
 
-  PeerLink(LocalSite site, String peer, Map<String, String> addresses) {
-    this.site = site;
+  PeerLink(
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
+      String peer,
+      Map<String, String> addresses) {
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.peer = peer;
     this.addresses = addresses;
-    this.heartbeatInterval = computeHeartbeatInterval(site.config(), addresses.size());
+    this.heartbeatInterval = computeHeartbeatInterval(config, addresses.size());
     this.nodes =
         addresses.entrySet().stream()
             .map(address ->
                 new PeerNode(
-                    site,
+                    cluster,
+                    config,
                     new NodeIdentity(peer, address.getKey()),
                     HostAndPort.fromString(address.getValue())))
             .toList();
     this.flowControl = new FlowControl();
-    this.firstContactDeadline = Deadline.after(site.config().linkTimeout());
+    this.firstContactDeadline = Deadline.after(config.linkTimeout());
     this.settlingDeadline = firstContactDeadline;
     this.directReplyDeadline = createDirectReplyDeadline();
-    this.lastContactTime = site.clock().instant();
+    this.lastContactTime = clock.instant();
     this.state = new PeerState(peer, false, lastContactTime, Duration.ZERO);
   }
 
@@ -117,7 +132,7 @@ public final class PeerLink {
       return firstContact.await(firstContactDeadline.getRemaining().toNanos(), TimeUnit.NANOSECONDS)
           && isConnected();
     } catch (InterruptedException e) {
-      throw Tasks.propagateInterrupt(e);
+      throw Blocking.propagateInterrupt(e);
     }
   }
 
@@ -181,8 +196,8 @@ public final class PeerLink {
       logger.warn("Site {} is unreachable: federation.addresses.{} is not set", peer, peer);
     }
     for (PeerNode node : nodes) {
-      site.tasks().start("heartbeats to " + node.name(), () -> sendHeartbeats(node));
-      site.tasks().start("relayed heartbeats to " + node.name(), () -> sendRelayedHeartbeats(node));
+      scheduler.start("heartbeats to " + node.name(), () -> sendHeartbeats(node));
+      scheduler.start("relayed heartbeats to " + node.name(), () -> sendRelayedHeartbeats(node));
     }
   }
 
@@ -214,7 +229,8 @@ public final class PeerLink {
         return false;
       }
       Relay relay =
-          new Relay(site, candidates.get(Math.floorMod(relayIndex.get(), candidates.size())));
+          new Relay(
+              cluster, config, candidates.get(Math.floorMod(relayIndex.get(), candidates.size())));
       boolean answered = node.tryHeartbeat(createHeartbeat(), relay);
       if (!answered) {
         relayIndex.incrementAndGet();
@@ -224,26 +240,26 @@ public final class PeerLink {
   }
 
   private void repeatHeartbeat(BooleanSupplier tryHeartbeat) {
-    while (!closed && site.tasks().isRunning()) {
+    while (!closed && scheduler.isRunning()) {
       Deadline nextHeartbeat = Deadline.after(heartbeatInterval);
       if (tryHeartbeat.getAsBoolean()) {
         recordContact();
       }
       updateState();
-      Tasks.sleep(nextHeartbeat.getRemaining());
+      Blocking.sleep(nextHeartbeat.getRemaining());
     }
   }
 
   private List<String> listOtherLocalNodes() {
-    return site.cluster().listNodes().stream()
+    return cluster.listNodes().stream()
         .map(NodeAddress::name)
-        .filter(name -> !name.equals(site.cluster().nodeName()))
+        .filter(name -> !name.equals(cluster.nodeName()))
         .toList();
   }
 
   private Heartbeat createHeartbeat() {
     return Heartbeat.newBuilder()
-        .setNode(site.cluster().nodeName())
+        .setNode(cluster.nodeName())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();
   }
@@ -256,11 +272,11 @@ public final class PeerLink {
   }
 
   private Deadline createDirectReplyDeadline() {
-    return Deadline.after(heartbeatInterval.plus(site.config().linkTimeout()).dividedBy(2));
+    return Deadline.after(heartbeatInterval.plus(config.linkTimeout()).dividedBy(2));
   }
 
   private synchronized void recordContact() {
-    lastContactTime = site.clock().instant();
+    lastContactTime = clock.instant();
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     Set<String> reportedMembers =
         streamContacts()
@@ -288,7 +304,7 @@ public final class PeerLink {
     Instant since = state.since();
     if (connected != state.connected()) {
       since = lastContactTime;
-      settlingDeadline = Deadline.after(site.config().linkTimeout());
+      settlingDeadline = Deadline.after(config.linkTimeout());
       logger.info("The link to site {} is {}", peer, connected ? "up" : "down");
     }
     state = new PeerState(peer, connected, since, roundTripTime.orElse(Duration.ZERO));

@@ -2,6 +2,7 @@ package dev.legate.federation.link;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
+import dev.legate.cluster.SiteRpc;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -14,7 +15,6 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
-import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -47,13 +47,11 @@ final class PeerNode {
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
 
-  PeerNode(LocalSite site, NodeIdentity identity, HostAndPort address) {
+  PeerNode(SiteRpc cluster, FederationConfig config, NodeIdentity identity, HostAndPort address) {
     Function<String, RpcChannel> channels =
         purpose ->
-            site.cluster()
-                .rpcClient()
-                .getChannel(identity, address.getHost(), address.getPort(), purpose);
-    this.config = site.config();
+            cluster.rpcClient().getChannel(identity, address.getHost(), address.getPort(), purpose);
+    this.config = config;
     this.identity = identity;
     this.controlChannel = channels.apply("control");
     this.liveChannel = channels.apply("live");

@@ -1,14 +1,15 @@
 package dev.legate.federation.link;
 
+import dev.legate.cluster.SiteRpc;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
-import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 
 /** Another node of this site, through which this node reaches a peer while its own link is down. */
@@ -19,17 +20,18 @@ final class Relay {
           RelayRequest.getDefaultInstance(),
           RelayResponse.getDefaultInstance());
 
-  private final LocalSite site;
+  private final SiteRpc cluster;
+  private final FederationConfig config;
   private final String nodeName;
 
-  Relay(LocalSite site, String nodeName) {
-    this.site = site;
+  Relay(SiteRpc cluster, FederationConfig config, String nodeName) {
+    this.cluster = cluster;
+    this.config = config;
     this.nodeName = nodeName;
   }
 
   HeartbeatReply sendHeartbeat(NodeIdentity target, Heartbeat heartbeat) {
-    return call(
-            target, RelayRequest.newBuilder().setHeartbeat(heartbeat), site.config().linkTimeout())
+    return call(target, RelayRequest.newBuilder().setHeartbeat(heartbeat), config.linkTimeout())
         .getHeartbeat();
   }
 
@@ -37,12 +39,12 @@ final class Relay {
     return call(
             target,
             RelayRequest.newBuilder().setRequest(request).setBulk(bulk),
-            site.config().progressTimeout())
+            config.progressTimeout())
         .getResponse();
   }
 
   private RelayResponse call(NodeIdentity target, RelayRequest.Builder request, Duration timeout) {
-    return site.cluster()
+    return cluster
         .getChannel(nodeName, request.getBulk() ? "relay-bulk" : "relay")
         .call(METHOD, request.setPeer(target.site()).setNode(target.node()).build(), timeout);
   }

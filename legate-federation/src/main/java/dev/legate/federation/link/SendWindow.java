@@ -1,7 +1,7 @@
 package dev.legate.federation.link;
 
 import com.google.common.base.Stopwatch;
-import dev.legate.federation.site.Tasks;
+import dev.legate.federation.site.Blocking;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
@@ -50,7 +50,7 @@ public final class SendWindow {
         wait();
       }
     } catch (InterruptedException e) {
-      throw Tasks.propagateInterrupt(e);
+      throw Blocking.propagateInterrupt(e);
     } finally {
       waiters.remove(waiter);
       notifyAll();

@@ -9,6 +9,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
@@ -41,14 +42,18 @@ public final class SiteTransport {
   }
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
   private final Links links;
   private final MethodTable methods = new MethodTable();
   private final Map<String, Callers> callersByMethod = new ConcurrentHashMap<>();
 
-  public SiteTransport(LocalSite site, Links links) {
+  public SiteTransport(LocalSite site, SiteCluster cluster, FederationConfig config, Links links) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
     this.links = links;
-    site.cluster().rpcServer().register(SEND, this::receive);
+    cluster.rpcServer().register(SEND, this::receive);
   }
 
   public <Q extends Message, R extends Message> void register(
@@ -89,7 +94,7 @@ public final class SiteTransport {
       return dispatch(request.toBuilder().setSender(caller.site()).build());
     }
     // A response without a node makes the relaying node try the next holder.
-    return site.cluster().isLocal(request.getProjectId())
+    return cluster.isLocal(request.getProjectId())
         ? runHandler(request)
         : SiteResponse.getDefaultInstance();
   }
@@ -117,16 +122,13 @@ public final class SiteTransport {
   }
 
   private SiteResponse dispatch(SiteRequest request) {
-    SiteCluster cluster = site.cluster();
     if (cluster.isLocal(request.getProjectId())) {
       return runHandler(request);
     }
     for (String holder : cluster.locate(request.getProjectId()).nodes()) {
       try {
         SiteResponse response =
-            cluster
-                .getChannel(holder, "federation")
-                .call(SEND, request, site.config().progressTimeout());
+            cluster.getChannel(holder, "federation").call(SEND, request, config.progressTimeout());
         if (!response.getNode().isEmpty()) {
           return response;
         }
@@ -146,7 +148,7 @@ public final class SiteTransport {
     int incarnation = site.getIncarnation(site.name());
     return SiteResponse.newBuilder()
         .setIncarnation(incarnation)
-        .setNode(site.cluster().nodeName())
+        .setNode(cluster.nodeName())
         .setBody(
             methods.dispatch(
                 request.getMethod(),

@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.cache.CacheBuilder;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.ActivityAnalysis;
@@ -13,7 +14,9 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -38,6 +41,9 @@ public final class ActivityObserver implements RecordListener {
   private record ChangedProject(int shardId, long position) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Delegator delegator;
 
   private final Counter refillCounter;
@@ -53,8 +59,17 @@ public final class ActivityObserver implements RecordListener {
               .<Long, Boolean>build()
               .asMap());
 
-  public ActivityObserver(LocalSite site, Delegator delegator, MeterRegistry meters) {
+  public ActivityObserver(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Delegator delegator,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.delegator = delegator;
 
     this.refillCounter = meters.counter("legate.numbers.refills");
@@ -62,8 +77,7 @@ public final class ActivityObserver implements RecordListener {
   }
 
   public void start() {
-    site.tasks()
-        .repeat("analyze project activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
+    scheduler.repeat("analyze-project-activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
   }
 
   boolean hasUnanalyzedRecords(long projectId) {
@@ -74,8 +88,8 @@ public final class ActivityObserver implements RecordListener {
   /** See {@link dev.legate.federation.Federation#listLowestReserves}. */
   public List<NumberReserve> listLowestReserves(int limit) {
     return projectsWithRecentReviews.stream()
-        .filter(site.cluster()::isLocal)
-        .flatMap(projectId -> site.readStale(projectId, NumberReserve::listAll).stream())
+        .filter(cluster::isLocal)
+        .flatMap(projectId -> cluster.readStale(projectId, NumberReserve::listAll).stream())
         .sorted(
             Comparator.comparingDouble(
                     (NumberReserve reserve) -> reserve.estimateHours().orElse(Double.MAX_VALUE))
@@ -99,7 +113,7 @@ public final class ActivityObserver implements RecordListener {
         }
         if (ReviewNumbers.isOverflow(change.getNumbers().getConsumed())
             && logged.record().getOrigin().equals(site.name())
-            && site.cluster().isLeader(shardId)) {
+            && cluster.isLeader(shardId)) {
           overflowCounter.increment();
         }
       }
@@ -113,19 +127,19 @@ public final class ActivityObserver implements RecordListener {
     changedProjects.entrySet().removeIf(entry -> isAnalyzed(entry.getKey(), entry.getValue()));
     List<Command> commands =
         changedProjects.entrySet().stream()
-            .filter(entry -> site.cluster().isLeader(entry.getValue().shardId()))
+            .filter(entry -> cluster.isLeader(entry.getValue().shardId()))
             .limit(MAX_PROJECTS_PER_INTERVAL)
-            .flatMap(entry -> site.readStale(entry.getKey(), this::analyzeProject).stream())
+            .flatMap(entry -> cluster.readStale(entry.getKey(), this::analyzeProject).stream())
             .toList();
     if (!commands.isEmpty()) {
-      site.cluster().submitAll(commands);
+      cluster.submitAll(commands);
     }
   }
 
   private boolean isAnalyzed(long projectId, ChangedProject changed) {
-    return !site.cluster().locate(projectId).nodes().contains(site.cluster().nodeName())
-        || (site.cluster().isLocal(projectId)
-            && site.readStale(
+    return !cluster.locate(projectId).nodes().contains(cluster.nodeName())
+        || (cluster.isLocal(projectId)
+            && cluster.readStale(
                 projectId,
                 view ->
                     !view.exists()
@@ -145,7 +159,7 @@ public final class ActivityObserver implements RecordListener {
             .setProjectId(projectId)
             .setLocalWrite(analysis.toLocalWrite())
             .build());
-    if (site.config().leases().adaptiveCreationScopes()) {
+    if (config.leases().adaptiveCreationScopes()) {
       analysis.planDelegations(site.catalog()).forEach(delegator::requestDelegation);
     }
     return commands;

@@ -7,7 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.OutboxState;
@@ -15,9 +17,10 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
 import java.time.Duration;
@@ -38,12 +41,21 @@ final class DelegationBarrier {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
   private final SiteCalls calls;
   private final ProjectInitializer initializer;
 
-  DelegationBarrier(LocalSite site, SiteCalls calls, ProjectInitializer initializer) {
+  DelegationBarrier(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      SiteCalls calls,
+      ProjectInitializer initializer) {
     this.initializer = initializer;
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
     this.calls = calls;
     calls.register(DRAIN_SITE, (_, _, fence) -> drainSite(fence));
     calls.register(DRAIN_SHARD, (_, projectId, fence) -> drainShard(projectId, fence));
@@ -57,7 +69,7 @@ final class DelegationBarrier {
 
   /** Runs at the primary, for the transfers in the catalog up to {@code catalogVersion}. */
   void pass(long catalogVersion) {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     List<String> replicas = site.loadTopology().listPeers();
     requireRetirementsComplete();
     // In this order, because a replica answers a recall with a record, which the primary relays.
@@ -77,12 +89,12 @@ final class DelegationBarrier {
   }
 
   private void drainSites(List<String> sites, Int64Value fence) {
-    site.tasks().runConcurrently(sites, name -> calls.call(name, CATALOG_ID, DRAIN_SITE, fence));
+    Parallel.runAll(sites, name -> calls.call(name, CATALOG_ID, DRAIN_SITE, fence));
   }
 
   @CanIgnoreReturnValue
   private Empty drainSite(Int64Value fence) {
-    var layout = SiteTopology.read(site.cluster().syncCatalog());
+    var layout = SiteTopology.read(cluster.syncCatalog());
     site.requireWritable();
     // Commands and calls reach a shard through any one of its projects.
     Map<Integer, Long> projectIdsByShard = new HashMap<>();
@@ -91,13 +103,12 @@ final class DelegationBarrier {
         .streamProjectsById(0)
         .takeWhile(_ -> projectIdsByShard.size() < projectShardCount)
         .map(Project::getId)
-        .forEach(id -> projectIdsByShard.put(site.cluster().locate(id).shardId(), id));
-    site.tasks()
-        .runConcurrently(
-            projectIdsByShard.values(), id -> calls.call(site.name(), id, DRAIN_SHARD, fence));
+        .forEach(id -> projectIdsByShard.put(cluster.locate(id).shardId(), id));
+    Parallel.runAll(
+        projectIdsByShard.values(), id -> calls.call(site.name(), id, DRAIN_SHARD, fence));
     // A project that moved meanwhile may have missed the drain of both of its shards.
     if (layout.hasMove()
-        || SiteTopology.read(site.cluster().syncCatalog()).getPlacementEpoch()
+        || SiteTopology.read(cluster.syncCatalog()).getPlacementEpoch()
             != layout.getPlacementEpoch()) {
       throw new RefusedException(
           Code.OVERLOADED, "projects are moving between the shards of " + site.name());
@@ -108,12 +119,11 @@ final class DelegationBarrier {
   private Empty drainShard(long projectId, Int64Value fence) {
     if (!fence.equals(NO_FENCE)) {
       requireAccepted(
-          site.cluster()
-              .submit(site.newCommand(projectId).setFenceDelegations(fence.getValue()).build()));
+          cluster.submit(site.newCommand(projectId).setFenceDelegations(fence.getValue()).build()));
     }
-    site.cluster().syncCatalog();
-    Deadline deadline = Deadline.after(site.config().linkTimeout());
-    try (ShardHandle shard = site.cluster().readShard(site.cluster().locate(projectId).shardId())) {
+    cluster.syncCatalog();
+    Deadline deadline = Deadline.after(config.linkTimeout());
+    try (ShardHandle shard = cluster.readShard(cluster.locate(projectId).shardId())) {
       for (String peer : site.loadTopology().listPeers()) {
         for (long pendingId : shard.view().listPendingProjects(peer)) {
           awaitAcknowledgement(
@@ -126,12 +136,13 @@ final class DelegationBarrier {
 
   private void awaitAcknowledgement(
       long projectId, String peer, VersionVector target, Deadline deadline) {
-    while (!site.readStale(projectId, view -> isAcknowledged(view.log().getOutbox(peer), target))) {
+    while (!cluster.readStale(
+        projectId, view -> isAcknowledged(view.log().getOutbox(peer), target))) {
       if (deadline.isExpired()) {
         throw new RefusedException(
             Code.OVERLOADED, "project %d has a backlog for %s".formatted(projectId, peer));
       }
-      Tasks.sleep(POLL_INTERVAL);
+      Blocking.sleep(POLL_INTERVAL);
     }
   }
 

@@ -6,6 +6,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
 import dev.legate.core.lease.Scopes;
@@ -14,11 +15,14 @@ import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.DelegationTransfer;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,23 +46,37 @@ public final class Delegator {
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofHours(12);
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final Links links;
   private final SiteCalls calls;
   private final DelegationBarrier barrier;
   private final ConcurrentMap<String, String> requestedSitesByScope = new ConcurrentHashMap<>();
   private Set<Delegation> lastSeenTransfers = Set.of();
 
-  public Delegator(LocalSite site, Links links, SiteCalls calls, ProjectInitializer initializer) {
+  public Delegator(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
+      Links links,
+      SiteCalls calls,
+      ProjectInitializer initializer) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.links = links;
     this.calls = calls;
-    this.barrier = new DelegationBarrier(site, calls, initializer);
+    this.barrier = new DelegationBarrier(site, cluster, config, calls, initializer);
     calls.register(TRANSFER, (_, _, requests) -> transferAtPrimary(requests));
   }
 
   public void start() {
-    site.tasks().repeat("delegate scopes", INTERVAL, this::sendRequests);
-    site.tasks().repeat("resume transfers of delegations", RESUME_INTERVAL, this::resumeTransfers);
+    scheduler.repeat("delegate-scopes", INTERVAL, this::sendRequests);
+    scheduler.repeat("resume-transfers-of-delegations", RESUME_INTERVAL, this::resumeTransfers);
   }
 
   /** Revokes the delegations that cover the scope of a site that is about to join. */
@@ -116,7 +134,7 @@ public final class Delegator {
   }
 
   private List<Delegation> planTransfers(DelegationList requests) {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     List<Delegation> transfers = new ArrayList<>();
     for (Delegation request : requests.getDelegationsList()) {
       Delegation current = readDelegations().getEntry(request.getScope());
@@ -155,7 +173,7 @@ public final class Delegator {
             .map(entry ->
                 toNextVersion(entry)
                     .setSite(entry.getTransfer().getNextSite())
-                    .putReceivedAtMillis(entry.getTransfer().getNextSite(), site.clock().millis())
+                    .putReceivedAtMillis(entry.getTransfer().getNextSite(), clock.millis())
                     .build()));
   }
 
@@ -164,7 +182,7 @@ public final class Delegator {
       return false;
     }
     List<String> sites = site.topology().listActiveSites();
-    long elapsedMillis = site.clock().millis() - current.getReceivedAtMillisOrDefault(nextSite, 0);
+    long elapsedMillis = clock.millis() - current.getReceivedAtMillisOrDefault(nextSite, 0);
     return nextSite.isEmpty()
         || (sites.size() > 1
             && sites.contains(nextSite)
@@ -175,12 +193,11 @@ public final class Delegator {
   private CommandResult commitVersions(Stream<Delegation> versions) {
     site.requireWritable();
     return requireAccepted(
-        site.cluster()
-            .submit(site.newCommand(CATALOG_ID).setUpdateDelegations(toList(versions)).build()));
+        cluster.submit(site.newCommand(CATALOG_ID).setUpdateDelegations(toList(versions)).build()));
   }
 
   private DelegationView readDelegations() {
-    return new DelegationView(site.cluster().catalog().tables());
+    return new DelegationView(cluster.catalog().tables());
   }
 
   private static Delegation.Builder toNextVersion(Delegation current) {

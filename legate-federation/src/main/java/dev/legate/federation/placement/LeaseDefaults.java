@@ -8,6 +8,8 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -27,6 +29,7 @@ import dev.legate.federation.proto.LeaseDefaultList;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +61,22 @@ public final class LeaseDefaults {
       Sets.immutableEnumSet(Code.SITE_DISCONNECTED, Code.OVERLOADED, Code.UNAVAILABLE);
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
   private final Links links;
   private final SiteCalls calls;
   private final CommandRouter router;
 
-  public LeaseDefaults(LocalSite site, Links links, SiteCalls calls, CommandRouter router) {
+  public LeaseDefaults(
+      LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
+      Links links,
+      SiteCalls calls,
+      CommandRouter router) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.links = links;
     this.calls = calls;
     this.router = router;
@@ -72,7 +85,7 @@ public final class LeaseDefaults {
   }
 
   public void start() {
-    site.tasks().repeat("apply lease defaults", APPLY_INTERVAL, this::applyDefaults);
+    scheduler.repeat("apply-lease-defaults", APPLY_INTERVAL, this::applyDefaults);
   }
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
@@ -112,7 +125,7 @@ public final class LeaseDefaults {
 
   private LeaseDefaultList listAtPrimary(long organizationId) {
     return LeaseDefaultList.newBuilder()
-        .addAllDefaults(readDefaults(site.cluster().syncCatalog(), organizationId + "/"))
+        .addAllDefaults(readDefaults(cluster.syncCatalog(), organizationId + "/"))
         .build();
   }
 
@@ -120,7 +133,7 @@ public final class LeaseDefaults {
     if (!site.isCoordinator() || !site.topology().isPrimary()) {
       return;
     }
-    for (LeaseDefault leaseDefault : readDefaults(site.cluster().catalog(), "")) {
+    for (LeaseDefault leaseDefault : readDefaults(cluster.catalog(), "")) {
       String owner = leaseDefault.getSite();
       if (owner.equals(site.name()) || links.getState(owner).connected()) {
         applyToNextProjects(leaseDefault);
@@ -140,8 +153,7 @@ public final class LeaseDefaults {
             .filter(project -> project.getLifecycle() == Project.Lifecycle.ACTIVE)
             .toList();
     if (projects.isEmpty()
-        || site.tasks()
-            .mapConcurrently(ownedProjects, project -> tryApply(leaseDefault, project))
+        || Parallel.mapAll(ownedProjects, project -> tryApply(leaseDefault, project))
             .contains(false)) {
       return;
     }

@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.cache.CacheBuilder;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
@@ -17,10 +19,13 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.Records;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.LeaseSteps;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +50,10 @@ public final class LeaseReconciler implements RecordListener {
   private record ProjectScope(long projectId, String scope) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final Links links;
   private final LeaseSteps leaseSteps;
   private final CommandRouter router;
@@ -56,11 +65,19 @@ public final class LeaseReconciler implements RecordListener {
 
   public LeaseReconciler(
       LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
       Links links,
       LeaseSteps leaseSteps,
       CommandRouter router,
       ActivityObserver activity) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.links = links;
     this.leaseSteps = leaseSteps;
     this.router = router;
@@ -68,13 +85,13 @@ public final class LeaseReconciler implements RecordListener {
     this.recentLoans =
         Collections.newSetFromMap(
             CacheBuilder.newBuilder()
-                .expireAfterWrite(site.config().linkTimeout())
+                .expireAfterWrite(config.linkTimeout())
                 .<ProjectScope, Boolean>build()
                 .asMap());
   }
 
   public void start() {
-    site.tasks().repeat("reconcile leases", INTERVAL, this::reconcileProjects);
+    scheduler.repeat("reconcile-leases", INTERVAL, this::reconcileProjects);
   }
 
   public void onLeadershipChanged(int shardId, boolean leader) {
@@ -135,7 +152,7 @@ public final class LeaseReconciler implements RecordListener {
   private void advanceSweep() {
     long lastId = lastSweptProjectId.get();
     if (lastId != SWEEP_FINISHED) {
-      site.cluster().syncCatalog();
+      cluster.syncCatalog();
       List<Long> projectIds =
           site.catalog()
               .streamProjectsById(lastId)
@@ -149,14 +166,13 @@ public final class LeaseReconciler implements RecordListener {
   }
 
   private boolean isLeader(long projectId) {
-    return site.cluster().isLocal(projectId)
-        && site.cluster().isLeader(site.cluster().locate(projectId).shardId());
+    return cluster.isLocal(projectId) && cluster.isLeader(cluster.locate(projectId).shardId());
   }
 
   /** Starts the moves that are possible now, and returns whether every lease is in place. */
   private boolean reconcileProject(long projectId) {
     boolean analyzed = !activity.hasUnanalyzedRecords(projectId);
-    return site.readStale(
+    return cluster.readStale(
         projectId,
         view -> {
           List<Placement.Move> moves = Placement.planMoves(view);
@@ -180,19 +196,18 @@ public final class LeaseReconciler implements RecordListener {
                   steps.add(() -> router.moveLease(projectId, grant.getScope(), grant.getSite())));
           if (!steps.isEmpty()) {
             runningProjectIds.add(projectId);
-            site.tasks().start("place leases", () -> runSteps(projectId, steps));
+            scheduler.start("place leases", () -> runSteps(projectId, steps));
           }
           return analyzed && moves.isEmpty() && grants.isEmpty();
         });
   }
 
   private boolean learnsScopes() {
-    return site.config().leases().adaptiveCreationScopes()
-        && !site.topology().listPeers().isEmpty();
+    return config.leases().adaptiveCreationScopes() && !site.topology().listPeers().isEmpty();
   }
 
   private boolean canGrant(ProjectView view, Lease grant) {
-    long latestMillis = site.clock().millis() - site.config().leases().minimumTenure().toMillis();
+    long latestMillis = clock.millis() - config.leases().minimumTenure().toMillis();
     return links.isReachable(grant.getSite())
         && links.isReachable(view.leases().getOwner(grant.getScope()))
         && view.leases()
@@ -211,15 +226,15 @@ public final class LeaseReconciler implements RecordListener {
             .flatMap(new ReviewView(view)::findReview)
             .filter(Reviews::isOpen)
             .isPresent();
-    long ageMillis = site.clock().millis() - view.leases().findLongestMatch(scope).getSinceMillis();
+    long ageMillis = clock.millis() - view.leases().findLongestMatch(scope).getSinceMillis();
     // A merge can compute for as long as its caller waits.
     return recentLoans.contains(new ProjectScope(view.projectId(), scope))
-        || (openReview && Math.abs(ageMillis) < site.config().progressTimeout().toMillis());
+        || (openReview && Math.abs(ageMillis) < config.progressTimeout().toMillis());
   }
 
   private void runSteps(long projectId, List<Runnable> steps) {
     try {
-      site.tasks().runConcurrently(steps, Runnable::run);
+      Parallel.runAll(steps, Runnable::run);
     } finally {
       runningProjectIds.remove(projectId);
     }

@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
@@ -14,9 +15,11 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.write.CommandRouter;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +45,9 @@ public final class PersonalScopes {
   private record ProjectUser(long projectId, String login) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final Links links;
   private final CommandRouter router;
   private final Delegator delegator;
@@ -54,8 +60,18 @@ public final class PersonalScopes {
               .<ProjectUser, Boolean>build()
               .asMap());
 
-  public PersonalScopes(LocalSite site, Links links, CommandRouter router, Delegator delegator) {
+  public PersonalScopes(
+      LocalSite site,
+      SiteCluster cluster,
+      Scheduler scheduler,
+      Clock clock,
+      Links links,
+      CommandRouter router,
+      Delegator delegator) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.links = links;
     this.router = router;
     this.delegator = delegator;
@@ -71,21 +87,20 @@ public final class PersonalScopes {
       return;
     }
     recentlyChecked.add(user);
-    site.tasks()
-        .start(
-            "claim personal scopes",
-            () -> {
-              boolean finished = false;
-              try {
-                finished = tryClaim(user);
-                requestDelegations(login);
-              } finally {
-                claimSlots.release();
-                if (!finished) {
-                  recentlyChecked.remove(user);
-                }
-              }
-            });
+    scheduler.start(
+        "claim personal scopes",
+        () -> {
+          boolean finished = false;
+          try {
+            finished = tryClaim(user);
+            requestDelegations(login);
+          } finally {
+            claimSlots.release();
+            if (!finished) {
+              recentlyChecked.remove(user);
+            }
+          }
+        });
   }
 
   private void requestDelegations(String login) {
@@ -100,13 +115,13 @@ public final class PersonalScopes {
 
   private boolean tryClaim(ProjectUser user) {
     long projectId = user.projectId();
-    if (!site.cluster().isLocal(projectId)) {
+    if (!cluster.isLocal(projectId)) {
       return false;
     }
     String key = CLAIM_PREFIX + user.login();
-    long nowMillis = site.clock().millis();
+    long nowMillis = clock.millis();
     List<String> scopes;
-    try (ProjectHandle project = site.cluster().readStale(projectId)) {
+    try (ProjectHandle project = cluster.readStale(projectId)) {
       ProjectView view = project.view();
       long claimedAtMillis = Messages.readLocal(view, key, Int64Value.parser()).getValue();
       scopes =
@@ -122,9 +137,9 @@ public final class PersonalScopes {
     }
     List<CompletableFuture<Void>> moves =
         scopes.stream()
-            .map(scope -> site.tasks().runAsync(() -> claimScope(projectId, scope)))
+            .map(scope -> scheduler.runAsync(() -> claimScope(projectId, scope)))
             .toList();
-    moves.forEach(Tasks::await);
+    moves.forEach(Blocking::await);
     site.writeLocal(projectId, LocalSite.put(key, Int64Value.of(nowMillis)));
     return true;
   }
@@ -134,12 +149,10 @@ public final class PersonalScopes {
     LeasePin.Builder pin =
         LeasePin.newBuilder().setScope(scope).setSite(site.name()).setAutomatic(true);
     Future<CommandResult> pinResult =
-        site.tasks()
-            .supplyAsync(() ->
-                router.execute(
-                    Command.newBuilder().setProjectId(projectId).setPinLease(pin).build()));
+        scheduler.supplyAsync(() ->
+            router.execute(Command.newBuilder().setProjectId(projectId).setPinLease(pin).build()));
     router.moveLease(projectId, scope, site.name());
-    requireAccepted(Tasks.await(pinResult));
+    requireAccepted(Blocking.await(pinResult));
   }
 
   /** An inherited scope is claimed too, so that it stays here when {@code refs/heads} moves. */

@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
-import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
@@ -21,17 +20,17 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
-import dev.legate.storage.ProjectObjects;
 import java.time.Clock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The local cluster, with the durable facts about its place in the installation. */
+/**
+ * This site's identity, peers and write status, and the commands that it issues in its own name.
+ */
 public final class LocalSite {
   /** A restore from backup leaves this key, and the recovery that follows deletes it. */
   public static final String RESTORED_KEY = "federation/restored";
@@ -41,37 +40,21 @@ public final class LocalSite {
   private static final String INCARNATION_PREFIX = "federation/incarnation/";
 
   private final SiteCluster cluster;
-  private final FederationConfig config;
+
   private final Clock clock;
-  private final Tasks tasks;
+
   private volatile Topology topology;
 
-  public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock, Tasks tasks) {
+  public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock) {
     this.cluster = cluster;
-    this.config = config;
+
     this.clock = clock;
-    this.tasks = tasks;
+
     this.topology = Topology.ofConfiguredSites(cluster.site(), config.sites());
   }
 
   public String name() {
     return cluster.site();
-  }
-
-  public SiteCluster cluster() {
-    return cluster;
-  }
-
-  public FederationConfig config() {
-    return config;
-  }
-
-  public Clock clock() {
-    return clock;
-  }
-
-  public Tasks tasks() {
-    return tasks;
   }
 
   /** Returns the last loaded topology. Never blocks, so heartbeats survive a lost quorum. */
@@ -177,29 +160,6 @@ public final class LocalSite {
       command.setCatalogVersion(catalog().getVersion());
     }
     return command.setTimeMillis(clock.millis()).setIncarnation(getIncarnation(name()));
-  }
-
-  /** Applies {@code reader} to what this node has applied of a project that it holds. */
-  public <T> T readStale(long projectId, Function<ProjectView, T> reader) {
-    if (projectId == CATALOG_ID && !cluster.isLocal(projectId)) {
-      return reader.apply(cluster.catalog());
-    }
-    try (ProjectHandle project = cluster.readStale(projectId)) {
-      return reader.apply(project.view());
-    }
-  }
-
-  /** Like {@link #readStale}, but sees every write acknowledged before the call. */
-  public <T> T read(long projectId, Function<ProjectView, T> reader) {
-    try (ProjectHandle project = cluster.read(projectId)) {
-      return reader.apply(project.view());
-    }
-  }
-
-  public ProjectObjects getObjects(long projectId) {
-    try (ProjectHandle project = cluster.readStale(projectId)) {
-      return project.objects();
-    }
   }
 
   public static LocalMutation.Builder put(String key, Message value) {

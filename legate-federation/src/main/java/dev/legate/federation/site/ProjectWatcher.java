@@ -3,11 +3,13 @@ package dev.legate.federation.site;
 import com.google.common.collect.MapMaker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
@@ -22,14 +24,16 @@ public final class ProjectWatcher implements RecordListener {
   /** Covers what no listener reports: a snapshot installation, or a link that went down. */
   private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
 
   /** Weak values, so that a project without waiters costs no heap. */
   private final ConcurrentMap<Long, CountDownLatch> nextCommits =
       new MapMaker().weakValues().makeMap();
 
-  public ProjectWatcher(LocalSite site) {
-    this.site = site;
+  public ProjectWatcher(SiteLog cluster, FederationConfig config) {
+    this.cluster = cluster;
+    this.config = config;
   }
 
   @Override
@@ -48,7 +52,7 @@ public final class ProjectWatcher implements RecordListener {
     while (true) {
       CountDownLatch nextCommit =
           nextCommits.computeIfAbsent(projectId, _ -> new CountDownLatch(1));
-      if (site.readStale(projectId, condition::test)) {
+      if (cluster.readStale(projectId, condition::test)) {
         return true;
       }
       if (deadline.isExpired()) {
@@ -60,7 +64,7 @@ public final class ProjectWatcher implements RecordListener {
                 Math.min(POLL_INTERVAL_NANOS, deadline.getRemaining().toNanos()),
                 TimeUnit.NANOSECONDS);
       } catch (InterruptedException e) {
-        throw Tasks.propagateInterrupt(e);
+        throw Blocking.propagateInterrupt(e);
       } finally {
         Reference.reachabilityFence(nextCommit);
       }
@@ -79,7 +83,7 @@ public final class ProjectWatcher implements RecordListener {
       long previousCount = missingCount;
       awaitCondition(
           projectId,
-          site.config().progressTimeout(),
+          config.progressTimeout(),
           view -> countMissing(view, target) < previousCount || !connected.getAsBoolean());
       missingCount = countMissing(projectId, target);
       if (missingCount >= previousCount) {
@@ -91,7 +95,7 @@ public final class ProjectWatcher implements RecordListener {
 
   /** Returns how many records of {@code target} this node has not applied. */
   public long countMissing(long projectId, VersionVector target) {
-    return site.readStale(projectId, view -> countMissing(view, target));
+    return cluster.readStale(projectId, view -> countMissing(view, target));
   }
 
   private static long countMissing(ProjectView view, VersionVector target) {

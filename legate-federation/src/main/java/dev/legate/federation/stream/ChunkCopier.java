@@ -2,6 +2,7 @@ package dev.legate.federation.stream;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.RefusedException;
@@ -9,8 +10,8 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.federation.proto.ChunkCopy;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.federation.site.Blocking;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 
 /**
@@ -32,12 +33,14 @@ final class ChunkCopier {
 
   private record Copy(String node, long projectId, StoredFile file) {}
 
-  private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
   private final Cache<Copy, Boolean> failedCopies = Caffeine.newBuilder().maximumSize(1024).build();
 
-  ChunkCopier(LocalSite site, FileReceiver receiver) {
-    this.site = site;
-    site.cluster()
+  ChunkCopier(SiteCluster cluster, Scheduler scheduler, FileReceiver receiver) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    cluster
         .rpcServer()
         .register(COPY, (_, copy) -> receiver.receiveChunk(copy.getProjectId(), copy.getChunk()));
   }
@@ -47,18 +50,18 @@ final class ChunkCopier {
       return;
     }
     ChunkCopy request = ChunkCopy.newBuilder().setProjectId(projectId).setChunk(chunk).build();
-    site.cluster().locate(projectId).nodes().stream()
-        .filter(node -> !node.equals(site.cluster().nodeName()))
+    cluster.locate(projectId).nodes().stream()
+        .filter(node -> !node.equals(cluster.nodeName()))
         .map(node -> new Copy(node, projectId, chunk.getFile()))
         .filter(copy -> failedCopies.getIfPresent(copy) == null)
-        .map(copy -> site.tasks().runAsync(() -> sendRequest(copy, request)))
+        .map(copy -> scheduler.runAsync(() -> sendRequest(copy, request)))
         .toList()
-        .forEach(Tasks::await);
+        .forEach(Blocking::await);
   }
 
   private void sendRequest(Copy copy, ChunkCopy request) {
     try {
-      var _ = site.cluster().getChannel(copy.node(), "chunks").call(COPY, request, TIMEOUT);
+      var _ = cluster.getChannel(copy.node(), "chunks").call(COPY, request, TIMEOUT);
     } catch (RpcException | RefusedException e) {
       failedCopies.put(copy, true);
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
@@ -24,10 +25,12 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,6 +69,9 @@ public final class EarlyDelivery {
   private record Delivered(StreamKey stream, long position) {}
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final SiteTransport transport;
   private final Counter recordCounter;
 
@@ -73,8 +79,17 @@ public final class EarlyDelivery {
   private final Cache<Delivered, Boolean> delivered =
       Caffeine.newBuilder().maximumSize(20_000).expireAfterAccess(Duration.ofMinutes(10)).build();
 
-  public EarlyDelivery(LocalSite site, SiteTransport transport, MeterRegistry meters) {
+  public EarlyDelivery(
+      LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
+      Clock clock,
+      SiteTransport transport,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.transport = transport;
     this.recordCounter = meters.counter("legate.stream.early.records");
     transport.register(APPLY_EARLY, SiteTransport.Callers.PEERS, this::receive);
@@ -103,11 +118,11 @@ public final class EarlyDelivery {
   public boolean hasBacklog(long projectId, OutboxState outbox) {
     return outbox.getPendingBytes() >= MIN_BACKLOG_BYTES
         || (outbox.getPendingRecords() >= MIN_BACKLOG_RECORDS
-            && site.readStale(
+            && cluster
+                .readStale(
                     projectId, view -> view.log().findOldestMissing(outbox.getAcknowledged()))
                 .filter(oldest ->
-                    site.clock().millis() - oldest.record().getTimeMillis()
-                        > MIN_BACKLOG_AGE_MILLIS)
+                    clock.millis() - oldest.record().getTimeMillis() > MIN_BACKLOG_AGE_MILLIS)
                 .isPresent());
   }
 
@@ -162,9 +177,10 @@ public final class EarlyDelivery {
 
     Route route = transport.openRoute(key.peer(), key.projectId());
     Flow flow = new Flow();
-    Tasks.await(
+    Blocking.await(
         FileTransfer.sendAll(
-            site,
+            cluster,
+            scheduler,
             route,
             command.getObjects().getFilesList(),
             chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes)));
@@ -183,7 +199,7 @@ public final class EarlyDelivery {
         site.newCommand(projectId)
             .setApplyEarly(received.getApplyEarly())
             .setForwarding(Forwarding.newBuilder().setSite(sender));
-    try (ProjectHandle project = site.cluster().read(projectId)) {
+    try (ProjectHandle project = cluster.read(projectId)) {
       command.setObjects(
           received.getObjects().toBuilder()
               .setPruneEpoch(project.view().log().state().getPruneEpoch()));
@@ -191,7 +207,7 @@ public final class EarlyDelivery {
         throw new RefusedException(Code.STREAM_GAP, "the records build on objects in the backlog");
       }
     }
-    site.cluster().replicateFiles(projectId, received.getObjects());
-    return site.cluster().submit(command.build());
+    cluster.replicateFiles(projectId, received.getObjects());
+    return cluster.submit(command.build());
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyRecord;
@@ -24,7 +25,9 @@ import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +47,9 @@ final class EffectRunner implements AutoCloseable {
   private static final int MAX_CONCURRENT_SNAPSHOTS = 8;
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final SiteTransport transport;
   private final PeerLink link;
   private final DeliveryMeters meters;
@@ -58,11 +64,17 @@ final class EffectRunner implements AutoCloseable {
 
   EffectRunner(
       LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
+      Clock clock,
       SiteTransport transport,
       PeerLink link,
       DeliveryMeters meters,
       StreamProgress progress) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.transport = transport;
     this.link = link;
     this.meters = meters;
@@ -83,7 +95,7 @@ final class EffectRunner implements AutoCloseable {
             new Reply.Delivered(
                 DeliveryResult.newBuilder().setApplied(sendSnapshot(projectId)).build());
         case Effect.BuildClosure(long projectId, ObjectPayload payload, MissingContent missing) ->
-            new Reply.Built(Payloads.addClosure(site.getObjects(projectId), payload, missing));
+            new Reply.Built(Payloads.addClosure(cluster.getObjects(projectId), payload, missing));
         case Effect.StoreAcknowledgements store -> storeAcknowledgements(store);
       };
     } catch (RuntimeException e) {
@@ -113,7 +125,7 @@ final class EffectRunner implements AutoCloseable {
   private DeliveryResult sendDelivery(Effect.Deliver deliver) {
     Route route = openRoute(deliver.projectId());
     Delivery delivery =
-        site.readStale(deliver.projectId(), view -> readDelivery(view.log(), deliver));
+        cluster.readStale(deliver.projectId(), view -> readDelivery(view.log(), deliver));
     meters.countBytes(delivery.getSerializedSize());
     DeliveryResult result =
         deliver.backlog()
@@ -121,7 +133,7 @@ final class EffectRunner implements AutoCloseable {
             : route.send(StreamReceiver.DELIVER, delivery);
     for (LoggedRecord logged : deliver.batch().records()) {
       if (VersionVectors.covers(result.getApplied(), logged.record())) {
-        meters.countRecord(site.clock().millis() - logged.record().getTimeMillis());
+        meters.countRecord(clock.millis() - logged.record().getTimeMillis());
       }
     }
     return result;
@@ -161,7 +173,10 @@ final class EffectRunner implements AutoCloseable {
     Route route = openRoute(send.projectId());
     FileChunk chunk =
         FileTransfer.readChunk(
-            site.getObjects(send.projectId()).files(), send.file(), send.offset(), send.length());
+            cluster.getObjects(send.projectId()).files(),
+            send.file(),
+            send.offset(),
+            send.length());
     meters.countBytes(send.length());
     FileProgress stored = route.sendBulk(FileReceiver.SEND_CHUNK, chunk);
     // A partial file can have every byte without being verified. The last byte then completes it.
@@ -174,7 +189,9 @@ final class EffectRunner implements AutoCloseable {
     SnapshotSender sender =
         Objects.requireNonNullElseGet(
             interruptedSnapshots.remove(projectId),
-            () -> new SnapshotSender(site, snapshotSlots, new StreamKey(projectId, link.peer())));
+            () ->
+                new SnapshotSender(
+                    cluster, scheduler, snapshotSlots, new StreamKey(projectId, link.peer())));
     Flow flow = new Flow();
     try {
       VersionVector applied =
@@ -221,7 +238,7 @@ final class EffectRunner implements AutoCloseable {
                     .setProjectId(projectId)
                     .setAcknowledge(acknowledge.setApplied(applied))
                     .build()));
-    site.cluster().submitAll(commands);
+    cluster.submitAll(commands);
     return new Reply.Done();
   }
 

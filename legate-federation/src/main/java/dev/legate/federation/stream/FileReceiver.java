@@ -4,14 +4,15 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.FileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +31,8 @@ final class FileReceiver {
   /** A chunk that waits for the bytes before {@code offset}. */
   private record Waiter(long offset, CountDownLatch signal) {}
 
-  private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
 
   /** Each queue is also the lock of its file. */
   private final LoadingCache<FileKey, Queue<Waiter>> waitersByFile =
@@ -38,13 +40,14 @@ final class FileReceiver {
           .weakValues()
           .build(_ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::offset)));
 
-  FileReceiver(LocalSite site) {
-    this.site = site;
+  FileReceiver(SiteLog cluster, FederationConfig config) {
+    this.cluster = cluster;
+    this.config = config;
   }
 
   FileProgress receiveChunk(long projectId, FileChunk chunk) {
-    FileStore files = site.getObjects(projectId).files();
-    Deadline deadline = Deadline.after(site.config().progressTimeout().dividedBy(2));
+    FileStore files = cluster.getObjects(projectId).files();
+    Deadline deadline = Deadline.after(config.progressTimeout().dividedBy(2));
     Queue<Waiter> waiters = waitersByFile.get(new FileKey(projectId, chunk.getFile()));
     Waiter waiter;
     do {

@@ -1,6 +1,7 @@
 package dev.legate.federation.stream;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
@@ -9,8 +10,8 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.FileStore;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ import java.util.function.LongFunction;
  */
 public final class FileTransfer {
 
-  private final LocalSite site;
+  private final Scheduler scheduler;
   private final Route route;
   private final StoredFile file;
   private final FileStore files;
@@ -38,12 +39,17 @@ public final class FileTransfer {
   /** The chunks in flight, plus one while more may follow. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  private FileTransfer(LocalSite site, Route route, StoredFile file, ProgressListener listener) {
-    this.site = site;
+  private FileTransfer(
+      SiteLog cluster,
+      Scheduler scheduler,
+      Route route,
+      StoredFile file,
+      ProgressListener listener) {
+    this.scheduler = scheduler;
     this.route = route;
     this.file = file;
     this.listener = listener;
-    this.files = site.getObjects(route.projectId()).files();
+    this.files = cluster.getObjects(route.projectId()).files();
   }
 
   /**
@@ -53,19 +59,24 @@ public final class FileTransfer {
    * @return completes when all files are durable on the receiving node
    */
   public static CompletableFuture<Void> sendAll(
-      LocalSite site, Route route, List<StoredFile> files, LongFunction<Permit> window) {
-    return sendAll(site, route, files, window, (_, _) -> {});
+      SiteLog cluster,
+      Scheduler scheduler,
+      Route route,
+      List<StoredFile> files,
+      LongFunction<Permit> window) {
+    return sendAll(cluster, scheduler, route, files, window, (_, _) -> {});
   }
 
   static CompletableFuture<Void> sendAll(
-      LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
       Route route,
       List<StoredFile> files,
       LongFunction<Permit> window,
       ProgressListener listener) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (StoredFile file : files) {
-      FileTransfer transfer = new FileTransfer(site, route, file, listener);
+      FileTransfer transfer = new FileTransfer(cluster, scheduler, route, file, listener);
       transfer.sendChunks(window);
       transfers.add(transfer.completion);
       if (transfer.completion.isCompletedExceptionally()) {
@@ -87,7 +98,7 @@ public final class FileTransfer {
       long offset = Math.max(nextOffset, receivedBytes.get());
       int length = (int) Math.min(FlowControl.CHUNK_BYTES, file.getSize() - offset);
       referenceCount.incrementAndGet();
-      site.tasks().start("send a file chunk", () -> sendChunk(offset, length, permit));
+      scheduler.start("send a file chunk", () -> sendChunk(offset, length, permit));
       nextOffset = offset + length;
     } while (nextOffset < file.getSize() && !completion.isDone());
     releaseReference();

@@ -2,15 +2,19 @@ package dev.legate.federation.stream;
 
 import com.google.common.base.Stopwatch;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.RecordParts;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.FlowControl;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,8 @@ final class ReplicatorDriver implements Replicator.Environment {
   private static final long MAX_WAIT_MILLIS = 100;
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Scheduler scheduler;
   private final PeerLink link;
   private final EffectRunner effects;
   private final Replicator replicator;
@@ -40,20 +46,27 @@ final class ReplicatorDriver implements Replicator.Environment {
 
   ReplicatorDriver(
       LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
       SiteTransport transport,
       PeerLink link,
       DeliveryMeters meters,
       StreamProgress progress) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.link = link;
-    this.effects = new EffectRunner(site, transport, link, meters, progress);
+    this.effects =
+        new EffectRunner(site, cluster, scheduler, clock, transport, link, meters, progress);
     this.replicator =
         new Replicator(
             new Replicator.Settings(
                 link.peer(),
                 RecordParts.PART_BYTES,
                 FlowControl.MIN_WINDOW_BYTES,
-                site.config().acknowledgementInterval()),
+                config.acknowledgementInterval()),
             this,
             progress);
   }
@@ -96,7 +109,7 @@ final class ReplicatorDriver implements Replicator.Environment {
         runEvents(waitMillis);
       }
     } catch (InterruptedException e) {
-      throw Tasks.propagateInterrupt(e);
+      throw Blocking.propagateInterrupt(e);
     }
   }
 
@@ -104,7 +117,7 @@ final class ReplicatorDriver implements Replicator.Environment {
   public void readLog(long projectId, Consumer<LogView> reader) {
     try {
       if (isLeader(projectId)) {
-        try (ProjectHandle project = site.cluster().readStale(projectId)) {
+        try (ProjectHandle project = cluster.readStale(projectId)) {
           reader.accept(project.view().log());
         }
       }
@@ -134,16 +147,15 @@ final class ReplicatorDriver implements Replicator.Environment {
   }
 
   private void startRequest(Request request) {
-    site.tasks()
-        .start(
-            "replicate to " + link.peer(),
-            () -> {
-              Reply reply = effects.run(request.effect());
-              events.add(() -> request.completion().accept(reply));
-            });
+    scheduler.start(
+        "replicate to " + link.peer(),
+        () -> {
+          Reply reply = effects.run(request.effect());
+          events.add(() -> request.completion().accept(reply));
+        });
   }
 
   private boolean isLeader(long projectId) {
-    return site.cluster().isLeader(site.cluster().locate(projectId).shardId());
+    return cluster.isLeader(cluster.locate(projectId).shardId());
   }
 }

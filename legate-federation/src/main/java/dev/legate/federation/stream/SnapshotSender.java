@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
@@ -8,8 +9,8 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.federation.site.Blocking;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +25,20 @@ final class SnapshotSender {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotSender.class);
 
   private final Semaphore slots;
-  private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
   private final StreamKey key;
   private @Nullable SnapshotTransfer snapshot;
 
-  SnapshotSender(LocalSite site, Semaphore slots, StreamKey key) {
+  SnapshotSender(SiteLog cluster, Scheduler scheduler, Semaphore slots, StreamKey key) {
     this.slots = slots;
-    this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.key = key;
   }
 
   private boolean needsSnapshot(VersionVector peerApplied) {
-    return site.readStale(
+    return cluster.readStale(
         key.projectId(),
         view ->
             view.log().state().containsOutboxes(key.peer())
@@ -74,9 +77,9 @@ final class SnapshotSender {
   }
 
   private SnapshotTransfer openSnapshot() {
-    Tasks.acquirePermit(slots);
+    Blocking.acquirePermit(slots);
     try {
-      return new SnapshotTransfer(site, key.projectId());
+      return new SnapshotTransfer(cluster, scheduler, key.projectId());
     } catch (RuntimeException e) {
       slots.release();
       throw e;

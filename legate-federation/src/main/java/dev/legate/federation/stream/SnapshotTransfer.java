@@ -2,6 +2,7 @@ package dev.legate.federation.stream;
 
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
@@ -13,8 +14,8 @@ import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.SnapshotDelivery;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.federation.site.Blocking;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,15 +36,17 @@ final class SnapshotTransfer implements AutoCloseable {
   /** More than a chunk has LFS rows, so that the last chunk is left with no more than this. */
   private static final int MAX_LFS_FILES_PER_CHUNK = 4096;
 
-  private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
   private final ProjectHandle project;
   private final List<StoredFile> lfsFiles = new ArrayList<>();
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
   private @Nullable ProjectSnapshotChunk installedChunk;
 
-  SnapshotTransfer(LocalSite site, long projectId) {
-    this.site = site;
-    this.project = site.cluster().readStale(projectId);
+  SnapshotTransfer(SiteLog cluster, Scheduler scheduler, long projectId) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.project = cluster.readStale(projectId);
     project
         .view()
         .scanLfsObjects(object ->
@@ -65,9 +68,9 @@ final class SnapshotTransfer implements AutoCloseable {
           ProjectSnapshots.readChunk(project.view(), installedChunk, MAX_CHUNK_BYTES);
       SnapshotDelivery delivery =
           SnapshotDelivery.newBuilder().setChunk(chunk).setObjects(selectObjects(chunk)).build();
-      Tasks.await(
+      Blocking.await(
           FileTransfer.sendAll(
-              site, route, delivery.getObjects().getFilesList(), window, progress));
+              cluster, scheduler, route, delivery.getObjects().getFilesList(), window, progress));
       try (Permit _ = window.apply(delivery.getSerializedSize())) {
         route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, delivery);
         installedChunk = chunk;

@@ -2,10 +2,12 @@ package dev.legate.federation.stream;
 
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.stream.LogView;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -25,13 +27,22 @@ public final class StallMonitor {
   /** One request that times out is not a stall. */
   private static final int PROGRESS_TIMEOUTS_PER_STALL = 3;
 
-  private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Links links;
   private final MeterRegistry meters;
   private final ConcurrentMap<String, StreamProgress> progressByPeer = new ConcurrentHashMap<>();
 
-  StallMonitor(LocalSite site, Links links, MeterRegistry meters) {
-    this.site = site;
+  StallMonitor(
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Links links,
+      MeterRegistry meters) {
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.links = links;
     this.meters = meters;
   }
@@ -44,9 +55,8 @@ public final class StallMonitor {
   }
 
   void start() {
-    site.tasks()
-        .repeat(
-            "detect stalled streams", POLL_INTERVAL, () -> links.list().forEach(this::observeLink));
+    scheduler.repeat(
+        "detect-stalled-streams", POLL_INTERVAL, () -> links.list().forEach(this::observeLink));
   }
 
   StreamProgress getProgress(String peer) {
@@ -58,7 +68,7 @@ public final class StallMonitor {
               .tag("peer", peer)
               .register(meters);
           return new StreamProgress(
-              site.config().progressTimeout().multipliedBy(PROGRESS_TIMEOUTS_PER_STALL));
+              config.progressTimeout().multipliedBy(PROGRESS_TIMEOUTS_PER_STALL));
         });
   }
 
@@ -86,11 +96,11 @@ public final class StallMonitor {
   /** Omits stopped projects, which are reported as such. */
   private Map<Long, StreamProgress.Outbox> readOutboxes(String peer) {
     Map<Long, StreamProgress.Outbox> outboxes = new HashMap<>();
-    for (ShardLocation location : site.cluster().listShards()) {
-      if (!site.cluster().isLeader(location.shardId())) {
+    for (ShardLocation location : cluster.listShards()) {
+      if (!cluster.isLeader(location.shardId())) {
         continue;
       }
-      try (ShardHandle shard = site.cluster().readShardStale(location.shardId())) {
+      try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
         for (long projectId : shard.view().listPendingProjects(peer)) {
           LogView log = shard.project(projectId).log();
           log.findOldestMissingPosition(log.getOutbox(peer).getAcknowledged())

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
@@ -25,6 +26,7 @@ import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.SiteTransport;
@@ -39,6 +41,7 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.storage.BlobPacker;
 import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -70,18 +73,28 @@ public final class StreamReceiver {
       Optional<MissingContent> missing) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
   private final ProjectWatcher watcher;
   private final BacklogGate backlogGate;
   private final FileReceiver files;
   private final ChunkCopier copier;
   private final WaitingDeliveries waiting = new WaitingDeliveries();
 
-  public StreamReceiver(LocalSite site, ProjectWatcher watcher, BacklogGate backlogGate) {
+  public StreamReceiver(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      ProjectWatcher watcher,
+      BacklogGate backlogGate) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
     this.watcher = watcher;
     this.backlogGate = backlogGate;
-    this.files = new FileReceiver(site);
-    this.copier = new ChunkCopier(site, files);
+    this.files = new FileReceiver(cluster, config);
+    this.copier = new ChunkCopier(cluster, scheduler, files);
   }
 
   public void registerMethods(SiteTransport transport) {
@@ -129,16 +142,16 @@ public final class StreamReceiver {
           /* backlog= */ true);
     }
     return Int32Value.of(
-        site.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
+        cluster.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
   }
 
   private boolean isPurged(long projectId) {
-    return !site.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId);
+    return !cluster.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId);
   }
 
   /** Linearizable, because a sender takes a position that is too low for a rollback. */
   private DeliveryResult.Builder readResult(long projectId) {
-    return site.read(
+    return cluster.read(
         projectId,
         view ->
             DeliveryResult.newBuilder()
@@ -154,15 +167,15 @@ public final class StreamReceiver {
             .setRecovering(site.isRecovering())
             .build();
     // This node may merely lag, so the state machine decides, and stops the project if it agrees.
-    if (site.readStale(projectId, view -> Divergence.find(view, acknowledge)).isPresent()) {
+    if (cluster.readStale(projectId, view -> Divergence.find(view, acknowledge)).isPresent()) {
       requireAccepted(
-          site.cluster().submit(site.newCommand(projectId).setAcknowledge(acknowledge).build()));
+          cluster.submit(site.newCommand(projectId).setAcknowledge(acknowledge).build()));
     }
   }
 
   /** Runs before the wait for predecessors, so that a project's deliveries do this concurrently. */
   private Delivery storeBulkContent(long projectId, Delivery delivery) {
-    ProjectObjects objects = site.getObjects(projectId);
+    ProjectObjects objects = cluster.getObjects(projectId);
     Delivery.Builder packed = delivery.toBuilder();
     try {
       List<ObjectPayload> payloads =
@@ -175,8 +188,7 @@ public final class StreamReceiver {
       }
       for (StoredFile file : named) {
         if (objects.files().has(file)) {
-          site.cluster()
-              .replicateFiles(projectId, ObjectPayload.newBuilder().addFiles(file).build());
+          cluster.replicateFiles(projectId, ObjectPayload.newBuilder().addFiles(file).build());
         }
       }
     } catch (IOException e) {
@@ -195,7 +207,8 @@ public final class StreamReceiver {
     } finally {
       waiting.remove(key, entry);
     }
-    return waiting.takeGroup(key, entry, site.readStale(key.projectId(), Retirement::getReceived));
+    return waiting.takeGroup(
+        key, entry, cluster.readStale(key.projectId(), Retirement::getReceived));
   }
 
   private void awaitPredecessors(long projectId, VersionVector after) {
@@ -220,7 +233,7 @@ public final class StreamReceiver {
 
   private DeliveryResult applyRecords(
       String sender, long projectId, List<IncomingRecord> records, boolean backlog) {
-    Plan plan = createPlan(site.cluster().readStale(projectId), records);
+    Plan plan = createPlan(cluster.readStale(projectId), records);
     while (true) {
       VersionVector applied = commitPlan(sender, projectId, plan, backlog);
       DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(applied);
@@ -231,7 +244,7 @@ public final class StreamReceiver {
         return result.setMissing(plan.missing().get()).build();
       }
       // The missing objects may have been inside a pack of the records just applied.
-      plan = createPlan(site.cluster().read(projectId), records);
+      plan = createPlan(cluster.read(projectId), records);
     }
   }
 
@@ -273,7 +286,7 @@ public final class StreamReceiver {
               .setApplyRecord(incoming.toApplyRecord().setSender(sender).setRecovering(recovering));
       if (incoming.objects().getSerializedSize() > 0) {
         command.setObjects(incoming.objects().toBuilder().setPruneEpoch(plan.pruneEpoch()));
-        site.cluster().replicateFiles(projectId, incoming.objects());
+        cluster.replicateFiles(projectId, incoming.objects());
       }
       commands.add(command.build());
       applied = incoming.addTo(applied);
@@ -283,11 +296,10 @@ public final class StreamReceiver {
   }
 
   private void commit(long projectId, List<Command> commands, boolean backlog) {
-    Supplier<List<CommandResult>> commit = () -> site.cluster().submitAll(commands);
+    Supplier<List<CommandResult>> commit = () -> cluster.submitAll(commands);
     List<CommandResult> results =
         backlog
-            ? backlogGate.runCommit(
-                site.cluster().locate(projectId).shardId(), getWaitTimeout(), commit)
+            ? backlogGate.runCommit(cluster.locate(projectId).shardId(), getWaitTimeout(), commit)
             : commit.get();
     results.forEach(RefusedException::requireAccepted);
   }
@@ -300,17 +312,17 @@ public final class StreamReceiver {
     Command.Builder command = site.newCommand(projectId).setInstallSnapshot(delivery.getChunk());
     ObjectPayload objects = delivery.getObjects();
     if (objects.getSerializedSize() > 0) {
-      if (Payloads.findMissing(site.getObjects(projectId), objects, Set.of()).isPresent()) {
+      if (Payloads.findMissing(cluster.getObjects(projectId), objects, Set.of()).isPresent()) {
         throw new RefusedException(Code.UNAVAILABLE, "a file of the snapshot did not arrive");
       }
-      site.cluster().replicateFiles(projectId, objects);
+      cluster.replicateFiles(projectId, objects);
       command.setObjects(objects);
     }
-    requireAccepted(site.cluster().submit(command.build()));
+    requireAccepted(cluster.submit(command.build()));
     return Empty.getDefaultInstance();
   }
 
   private Duration getWaitTimeout() {
-    return site.config().progressTimeout().dividedBy(3);
+    return config.progressTimeout().dividedBy(3);
   }
 }

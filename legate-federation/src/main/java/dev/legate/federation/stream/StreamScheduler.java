@@ -10,12 +10,15 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.ExpediteRequest;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +41,10 @@ public final class StreamScheduler implements RecordListener {
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
+  private final Clock clock;
   private final Links links;
   private final SiteTransport transport;
   private final MeterRegistry meters;
@@ -47,25 +54,36 @@ public final class StreamScheduler implements RecordListener {
   private final ConcurrentMap<PeerLink, ReplicatorDriver> drivers = new ConcurrentHashMap<>();
 
   public StreamScheduler(
-      LocalSite site, Links links, SiteTransport transport, MeterRegistry meters) {
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
+      Links links,
+      SiteTransport transport,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
+    this.clock = clock;
     this.links = links;
     this.transport = transport;
     this.meters = meters;
 
-    this.stalls = new StallMonitor(site, links, meters);
-    site.cluster().rpcServer().register(EXPEDITE, (_, request) -> expediteAsLeader(request));
+    this.stalls = new StallMonitor(cluster, config, scheduler, links, meters);
+    cluster.rpcServer().register(EXPEDITE, (_, request) -> expediteAsLeader(request));
   }
 
   public void start() {
 
-    site.tasks().repeat("scan outboxes", SCAN_INTERVAL, this::scanOutboxes);
+    scheduler.repeat("scan-outboxes", SCAN_INTERVAL, this::scanOutboxes);
     stalls.start();
   }
 
   @Override
   public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
-    if (!site.cluster().isLeader(shardId)) {
+    if (!cluster.isLeader(shardId)) {
       return;
     }
     boolean primary = site.topology().isPrimary();
@@ -98,7 +116,7 @@ public final class StreamScheduler implements RecordListener {
             .setPeer(peer)
             .setPosition(log.getPosition())
             .build();
-    site.tasks().start("expedite a stream", () -> sendToLeader(request, progressListener));
+    scheduler.start("expedite a stream", () -> sendToLeader(request, progressListener));
   }
 
   public StallMonitor stalls() {
@@ -122,15 +140,15 @@ public final class StreamScheduler implements RecordListener {
 
   /** Finds the outboxes that no commit announces: after a cut, an election or a rewind. */
   public void startScans() {
-    site.tasks().start("scan outboxes", this::scanOutboxes);
+    scheduler.start("scan outboxes", this::scanOutboxes);
   }
 
   private void scanOutboxes() {
     for (PeerLink link : links.list()) {
       List<Long> projectIds = new ArrayList<>();
-      for (ShardLocation shard : site.cluster().listShards()) {
-        if (link.isSettled() && site.cluster().isLeader(shard.shardId())) {
-          try (ShardHandle handle = site.cluster().readShardStale(shard.shardId())) {
+      for (ShardLocation shard : cluster.listShards()) {
+        if (link.isSettled() && cluster.isLeader(shard.shardId())) {
+          try (ShardHandle handle = cluster.readShardStale(shard.shardId())) {
             projectIds.addAll(handle.view().listPendingProjects(link.peer()));
           }
         }
@@ -140,7 +158,6 @@ public final class StreamScheduler implements RecordListener {
   }
 
   private void sendToLeader(ExpediteRequest request, LongConsumer progressListener) {
-    SiteCluster cluster = site.cluster();
     ShardLocation shard = cluster.locate(request.getProjectId());
     if (cluster.isLeader(shard.shardId())) {
       progressListener.accept(expediteAsLeader(request).getValue());
@@ -148,7 +165,7 @@ public final class StreamScheduler implements RecordListener {
       progressListener.accept(
           cluster
               .getChannel(shard.leader().get(), "federation")
-              .call(EXPEDITE, request, site.config().linkTimeout())
+              .call(EXPEDITE, request, config.linkTimeout())
               .getValue());
     }
   }
@@ -172,17 +189,24 @@ public final class StreamScheduler implements RecordListener {
         _ -> {
           var driver =
               new ReplicatorDriver(
-                  site, transport, link, getMeters(link.peer()), stalls.getProgress(link.peer()));
-          site.tasks()
-              .start(
-                  "replicator for " + link.peer(),
-                  () -> {
-                    try {
-                      driver.run(() -> links.list().contains(link), this::maySend);
-                    } finally {
-                      drivers.compute(link, (_, _) -> null);
-                    }
-                  });
+                  site,
+                  cluster,
+                  config,
+                  scheduler,
+                  clock,
+                  transport,
+                  link,
+                  getMeters(link.peer()),
+                  stalls.getProgress(link.peer()));
+          scheduler.start(
+              "replicator for " + link.peer(),
+              () -> {
+                try {
+                  driver.run(() -> links.list().contains(link), this::maySend);
+                } finally {
+                  drivers.compute(link, (_, _) -> null);
+                }
+              });
           return driver;
         });
   }

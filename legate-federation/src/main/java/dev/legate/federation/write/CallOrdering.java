@@ -1,6 +1,7 @@
 package dev.legate.federation.write;
 
 import com.google.common.collect.Sets;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ReadSets;
@@ -9,7 +10,6 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.ReadKeys;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamScheduler;
 import java.util.Optional;
@@ -21,12 +21,12 @@ import java.util.function.LongConsumer;
  * sender's records, or behind a backlog only those that write what the call reads.
  */
 public final class CallOrdering {
-  private final LocalSite site;
+  private final SiteLog cluster;
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
 
-  public CallOrdering(LocalSite site, StreamScheduler streams, EarlyDelivery earlyDelivery) {
-    this.site = site;
+  public CallOrdering(SiteLog cluster, StreamScheduler streams, EarlyDelivery earlyDelivery) {
+    this.cluster = cluster;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
   }
@@ -38,7 +38,7 @@ public final class CallOrdering {
     if (!earlyDelivery.hasBacklog(projectId, outbox)) {
       return Optional.empty();
     }
-    return site.read(
+    return cluster.read(
         projectId,
         view ->
             traceReads(view, request)
@@ -61,7 +61,8 @@ public final class CallOrdering {
     if (!request.hasCoveredReads()) {
       return Optional.empty();
     }
-    return site.read(projectId, view -> traceReads(view, request))
+    return cluster
+        .read(projectId, view -> traceReads(view, request))
         .map(reads -> Sets.difference(reads, getCoveredReads(request)))
         .filter(uncovered -> !uncovered.isEmpty())
         .map(uncovered -> ReadKeys.newBuilder().addAllHashes(uncovered).build());

@@ -5,6 +5,8 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -18,15 +20,18 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.routing.Routing;
 import dev.legate.core.routing.RoutingStep;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -42,6 +47,8 @@ public final class CommandRouter {
       new SiteMethod<>("CancelAttempt", StringValue.parser(), Empty.parser());
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Clock clock;
   private final Links links;
   private final SiteTransport transport;
   private final Forwarder forwarder;
@@ -54,6 +61,10 @@ public final class CommandRouter {
 
   public CommandRouter(
       LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Clock clock,
       Links links,
       SiteTransport transport,
       SiteCalls calls,
@@ -61,14 +72,16 @@ public final class CommandRouter {
       ProjectInitializer initializer,
       MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.clock = clock;
     this.links = links;
     this.transport = transport;
-    this.forwarder = new Forwarder(site, calls);
+    this.forwarder = new Forwarder(site, cluster, calls);
     this.leaseSteps = leaseSteps;
     this.initializer = initializer;
     this.calls = calls;
     this.environment = new NodeEnvironment(site, links);
-    this.numbers = new NumberRefills(site, links, this::execute);
+    this.numbers = new NumberRefills(site, cluster, config, scheduler, links, this::execute);
     this.forwardTimer =
         Timer.builder("legate.forward").publishPercentiles(0.5, 0.99).register(meters);
     transport.register(ROUTE, SiteTransport.Callers.LOCAL_NODES, (_, _, command) -> route(command));
@@ -84,7 +97,7 @@ public final class CommandRouter {
         stamped.setRequestId(UUID.randomUUID().toString());
       }
       ServedAttempt.stampCommand(stamped);
-      site.cluster().replicateFiles(command.getProjectId(), command.getObjects());
+      cluster.replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
       return toResult(e);
@@ -134,7 +147,7 @@ public final class CommandRouter {
 
   private CommandResult route(Command command) {
     long projectId = command.getProjectId();
-    if (!site.cluster().isLocal(projectId)) {
+    if (!cluster.isLocal(projectId)) {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
     }
     numbers.refillIfShort(command);
@@ -143,7 +156,7 @@ public final class CommandRouter {
   }
 
   private Routing createRouting(Command.Builder request) {
-    return new Routing(environment, request.setTimeMillis(site.clock().millis()).build());
+    return new Routing(environment, request.setTimeMillis(clock.millis()).build());
   }
 
   private CommandResult runFrom(RoutingStep first, Routing routing) {
@@ -195,8 +208,8 @@ public final class CommandRouter {
     Function<ProjectView, CommandResult> query = view -> RequestTable.getProgress(view, command);
     try {
       return linearizable
-          ? site.read(command.getProjectId(), query)
-          : site.readStale(command.getProjectId(), query);
+          ? cluster.read(command.getProjectId(), query)
+          : cluster.readStale(command.getProjectId(), query);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(
           "the state of earlier attempts is unavailable: " + e.getMessage(), e);
@@ -267,7 +280,7 @@ public final class CommandRouter {
   private void acquireScopes(Command command, List<String> scopes) {
     long projectId = command.getProjectId();
     if (!site.topology().isPrimary()) {
-      site.tasks().runConcurrently(scopes, scope -> borrowLease(projectId, scope));
+      Parallel.runAll(scopes, scope -> borrowLease(projectId, scope));
       return;
     }
     leaseSteps.probePeer(projectId, command.getGrantLease().getSite(), scopes);
@@ -287,7 +300,7 @@ public final class CommandRouter {
   }
 
   private ObjectPayload revalidateObjects(Command command, Refusal refusal) {
-    try (ProjectHandle project = site.cluster().read(command.getProjectId())) {
+    try (ProjectHandle project = cluster.read(command.getProjectId())) {
       return project
           .objects()
           .revalidate(command.getObjects())

@@ -3,6 +3,7 @@ package dev.legate.federation.write;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Multimaps;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
@@ -14,10 +15,11 @@ import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -30,11 +32,16 @@ final class DelegationGuard {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
   private final Links links;
   private final SiteCalls calls;
 
-  DelegationGuard(LocalSite site, Links links, SiteCalls calls) {
+  DelegationGuard(
+      LocalSite site, SiteLog cluster, FederationConfig config, Links links, SiteCalls calls) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
     this.links = links;
     this.calls = calls;
     calls.register(CLAIM, (_, projectId, delegations) -> claimHere(projectId, delegations));
@@ -49,22 +56,22 @@ final class DelegationGuard {
     if (!Delegations.isOutdated(result.getRefusal())) {
       return result;
     }
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     return submitter.apply(checkCommand(command));
   }
 
   private Command checkCommand(Command command) {
     long projectId = command.getProjectId();
     // A shard has no fence if its site or all of its projects are newer than the last transfer.
-    if (!site.cluster().catalog().exists() || site.catalog().findProject(projectId).isEmpty()) {
-      site.cluster().syncCatalog();
+    if (!cluster.catalog().exists() || site.catalog().findProject(projectId).isEmpty()) {
+      cluster.syncCatalog();
     }
-    Deadline deadline = Deadline.after(site.config().progressTimeout());
+    Deadline deadline = Deadline.after(config.progressTimeout());
     do {
       // Read first, because the catalog may advance during the check.
       long version = site.catalog().getVersion();
       List<Delegation> unclaimed =
-          site.readStale(projectId, view -> readDelegations().listUnclaimed(view, command));
+          cluster.readStale(projectId, view -> readDelegations().listUnclaimed(view, command));
       if (unclaimed.isEmpty()) {
         return command.toBuilder().setDelegationVersion(version).build();
       }
@@ -93,7 +100,7 @@ final class DelegationGuard {
           () -> calls.call(decidingSite, command.getProjectId(), CLAIM, request, scopes));
     } catch (RefusedException e) {
       switch (e.getCode()) {
-        case CONFLICT, LEASE_REQUIRED, PROJECT_UNKNOWN -> Tasks.sleep(POLL_INTERVAL);
+        case CONFLICT, LEASE_REQUIRED, PROJECT_UNKNOWN -> Blocking.sleep(POLL_INTERVAL);
         case SITE_DISCONNECTED -> throw refuseDisconnected(command, decidingSite, delegations);
         default -> throw e;
       }
@@ -104,7 +111,7 @@ final class DelegationGuard {
   private RefusedException refuseDisconnected(
       Command command, String owner, List<Delegation> delegations) {
     List<Refusal> causes =
-        site.readStale(
+        cluster.readStale(
             command.getProjectId(),
             view ->
                 command.getPush().getUpdatesList().stream()
@@ -121,7 +128,7 @@ final class DelegationGuard {
 
   private CommandResult claimHere(long projectId, DelegationList delegations) {
     site.requireWritable();
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     long version = site.catalog().getVersion();
     for (Delegation delegation : delegations.getDelegationsList()) {
       if (delegation.hasTransfer()
@@ -131,15 +138,14 @@ final class DelegationGuard {
       }
     }
     return requireAccepted(
-        site.cluster()
-            .submit(
-                site.newCommand(projectId)
-                    .setDelegationVersion(version)
-                    .setClaimScopes(delegations)
-                    .build()));
+        cluster.submit(
+            site.newCommand(projectId)
+                .setDelegationVersion(version)
+                .setClaimScopes(delegations)
+                .build()));
   }
 
   private DelegationView readDelegations() {
-    return new DelegationView(site.cluster().catalog().tables());
+    return new DelegationView(cluster.catalog().tables());
   }
 }

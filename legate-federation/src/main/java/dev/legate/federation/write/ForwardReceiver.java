@@ -4,6 +4,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Sets;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -15,6 +16,7 @@ import dev.legate.federation.proto.ForwardResult;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.Payloads;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.Optional;
 import java.util.Set;
 
@@ -37,17 +39,25 @@ public final class ForwardReceiver {
           Command.KindCase.SKIP_NUMBERS_THROUGH);
 
   private final LocalSite site;
+  private final SiteLog cluster;
   private final CommandRouter router;
   private final HandoffLimiter handoffs;
   private final StarvationGuard starvationGuard;
   private final HandoffPolicy handoffPolicy;
 
-  public ForwardReceiver(LocalSite site, CommandRouter router, HandoffLimiter handoffs) {
+  public ForwardReceiver(
+      LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      CommandRouter router,
+      HandoffLimiter handoffs) {
     this.site = site;
+    this.cluster = cluster;
     this.router = router;
     this.handoffs = handoffs;
-    this.starvationGuard = new StarvationGuard(site, router);
-    FederationConfig.Leases leases = site.config().leases();
+    this.starvationGuard = new StarvationGuard(cluster, scheduler, router);
+    FederationConfig.Leases leases = config.leases();
     this.handoffPolicy =
         HandoffPolicy.newBuilder()
             .setMode(HandoffPolicy.Mode.ADAPTIVE)
@@ -73,7 +83,7 @@ public final class ForwardReceiver {
             .setProjectId(projectId)
             .setForwarding(Forwarding.newBuilder().setSite(writer));
     if (received.hasObjects()) {
-      try (ProjectHandle project = site.cluster().readStale(projectId)) {
+      try (ProjectHandle project = cluster.readStale(projectId)) {
         command.getObjectsBuilder().setPruneEpoch(project.view().log().state().getPruneEpoch());
         Optional<MissingContent> missing =
             Payloads.findMissing(project.objects(), received.getObjects(), Set.of());

@@ -1,6 +1,7 @@
 package dev.legate.federation.write;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attempt;
@@ -32,10 +33,12 @@ final class Forwarder {
   private static final int MAX_SEND_COUNT = 4;
 
   private final LocalSite site;
+  private final SiteLog cluster;
   private final SiteCalls calls;
 
-  Forwarder(LocalSite site, SiteCalls calls) {
+  Forwarder(LocalSite site, SiteLog cluster, SiteCalls calls) {
     this.site = site;
+    this.cluster = cluster;
     this.calls = calls;
   }
 
@@ -62,10 +65,10 @@ final class Forwarder {
 
   /** The commit that evaluated the command serves as a read barrier, once this node has its log. */
   private LogState readLog(long projectId, long evaluatedPosition) {
-    LogState log = site.readStale(projectId, view -> view.log().state());
+    LogState log = cluster.readStale(projectId, view -> view.log().state());
     return log.getPosition() >= evaluatedPosition
         ? log
-        : site.read(projectId, view -> view.log().state());
+        : cluster.read(projectId, view -> view.log().state());
   }
 
   /** Selects the command's own record, unless it wrote none or that record was delivered early. */
@@ -109,7 +112,7 @@ final class Forwarder {
       if (sendCount++ > 1) {
         command.setObjects(
             Payloads.addClosure(
-                site.getObjects(command.getProjectId()),
+                cluster.getObjects(command.getProjectId()),
                 command.getObjects(),
                 result.getMissing()));
       }

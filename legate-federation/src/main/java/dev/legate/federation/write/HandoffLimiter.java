@@ -3,6 +3,7 @@ package dev.legate.federation.write;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Change;
@@ -14,9 +15,11 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,20 +42,32 @@ public final class HandoffLimiter implements RecordListener {
   private record PendingHandoff(long projectId, long sequence, String peer, Deadline expiry) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Links links;
   private final Counter handoffCounter;
   private final Set<PendingHandoff> pending = ConcurrentHashMap.newKeySet();
   private final Multiset<String> startingByPeer = ConcurrentHashMultiset.create();
 
-  public HandoffLimiter(LocalSite site, Links links, MeterRegistry meters) {
+  public HandoffLimiter(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Links links,
+      MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.links = links;
     this.handoffCounter = meters.counter("legate.lease.handoffs");
     Gauge.builder("legate.lease.handoffs.unacknowledged", pending::size).register(meters);
   }
 
   public void start() {
-    site.tasks().repeat("track handoffs", POLL_INTERVAL, () -> pending.removeIf(this::isFinished));
+    scheduler.repeat("track-handoffs", POLL_INTERVAL, () -> pending.removeIf(this::isFinished));
   }
 
   @Override
@@ -65,7 +80,7 @@ public final class HandoffLimiter implements RecordListener {
         continue;
       }
       // The scopes of one record count as one handoff.
-      Deadline expiry = Deadline.after(site.config().linkTimeout().multipliedBy(2));
+      Deadline expiry = Deadline.after(config.linkTimeout().multipliedBy(2));
       for (Change change : record.getChangesList()) {
         String otherSite =
             (change.hasLease() ? change.getLease() : change.getLeaseRecalled()).getSite();
@@ -73,7 +88,7 @@ public final class HandoffLimiter implements RecordListener {
           pending.add(
               new PendingHandoff(
                   projectId, record.getSequence(), site.topology().getNextHop(otherSite), expiry));
-          if (change.hasLease() && site.cluster().isLeader(shardId)) {
+          if (change.hasLease() && cluster.isLeader(shardId)) {
             handoffCounter.increment();
           }
         }
@@ -87,7 +102,7 @@ public final class HandoffLimiter implements RecordListener {
 
   /** Submits a step of a handoff with {@code peer}, once that is connected and below the cap. */
   CommandResult submitStep(String peer, Command command) {
-    Deadline deadline = Deadline.after(site.config().progressTimeout().dividedBy(2));
+    Deadline deadline = Deadline.after(config.progressTimeout().dividedBy(2));
     links.requireConnected(peer);
     while (!tryStart(peer)) {
       if (deadline.isExpired()) {
@@ -95,11 +110,11 @@ public final class HandoffLimiter implements RecordListener {
             Code.OVERLOADED,
             "%d lease handoffs await an acknowledgement from %s".formatted(getLimit(), peer));
       }
-      Tasks.sleep(POLL_INTERVAL);
+      Blocking.sleep(POLL_INTERVAL);
       links.requireConnected(peer);
     }
     try {
-      return site.cluster().submit(command);
+      return cluster.submit(command);
     } finally {
       startingByPeer.remove(peer);
     }
@@ -115,15 +130,15 @@ public final class HandoffLimiter implements RecordListener {
   }
 
   private int getLimit() {
-    return site.config().leases().maxUnacknowledgedHandoffs();
+    return config.leases().maxUnacknowledgedHandoffs();
   }
 
   private boolean isFinished(PendingHandoff handoff) {
     // By the expiry a cut would have been noticed, so the handoff only waits behind a backlog.
-    if (handoff.expiry().isExpired() || !site.cluster().isLocal(handoff.projectId())) {
+    if (handoff.expiry().isExpired() || !cluster.isLocal(handoff.projectId())) {
       return true;
     }
-    LogState log = site.readStale(handoff.projectId(), view -> view.log().state());
+    LogState log = cluster.readStale(handoff.projectId(), view -> view.log().state());
     OutboxState outbox = log.getOutboxesOrDefault(handoff.peer(), OutboxState.getDefaultInstance());
     return outbox.getPendingRecords() == 0
         || VersionVectors.getSequence(outbox.getAcknowledged(), site.name()) >= handoff.sequence();

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Lists;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -13,6 +14,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ScopeList;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.site.LocalSite;
@@ -31,6 +33,7 @@ public final class LeaseSteps {
   private static final int MAX_SCOPES_PER_COMMAND = 500;
 
   private final LocalSite site;
+  private final SiteLog cluster;
   private final Links links;
   private final HandoffLimiter handoffs;
   private final StreamScheduler streams;
@@ -39,16 +42,19 @@ public final class LeaseSteps {
 
   public LeaseSteps(
       LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
       Links links,
       HandoffLimiter handoffs,
       StreamScheduler streams,
       SiteCalls calls) {
     this.site = site;
+    this.cluster = cluster;
     this.links = links;
     this.handoffs = handoffs;
     this.streams = streams;
     this.calls = calls;
-    this.delegations = new DelegationGuard(site, links, calls);
+    this.delegations = new DelegationGuard(site, cluster, config, links, calls);
   }
 
   /** Submits any command at this site, after the precautions that its kind needs. */
@@ -56,13 +62,13 @@ public final class LeaseSteps {
     return switch (command.getKindCase()) {
       case GRANT_LEASE, LEND_LEASE, RELEASE_SCOPE, PLACE_SCOPES ->
           delegations.submit(command, this::startStep);
-      default -> delegations.submit(command, site.cluster()::submit);
+      default -> delegations.submit(command, cluster::submit);
     };
   }
 
   private CommandResult startStep(Command command) {
     long projectId = command.getProjectId();
-    String peer = site.read(projectId, view -> findOtherSite(view, command));
+    String peer = cluster.read(projectId, view -> findOtherSite(view, command));
     if (command.hasGrantLease() && !peer.equals(command.getForwarding().getSite())) {
       probePeer(projectId, peer, List.of(command.getGrantLease().getScope()));
     }
@@ -80,7 +86,7 @@ public final class LeaseSteps {
   /** Returns the scopes of each other site, or refuses without effect if one does not answer. */
   Map<String, List<String>> prepareRecall(long projectId, List<String> scopes) {
     Map<String, List<String>> scopesByOwner =
-        site.read(
+        cluster.read(
             projectId,
             view ->
                 scopes.stream()
@@ -123,9 +129,9 @@ public final class LeaseSteps {
   private CommandResult submitStep(String peer, Command command) {
     long projectId = command.getProjectId();
     if (!site.loadTopology().listPeers().contains(peer)) {
-      return site.cluster().submit(command);
+      return cluster.submit(command);
     }
-    LogState log = site.readStale(projectId, view -> view.log().state());
+    LogState log = cluster.readStale(projectId, view -> view.log().state());
     CommandResult result = handoffs.submitStep(peer, command);
     // Nobody can write the scope while the step waits behind the project's backlog.
     streams.expedite(projectId, peer, log);

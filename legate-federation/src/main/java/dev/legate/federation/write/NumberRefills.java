@@ -1,13 +1,16 @@
 package dev.legate.federation.write;
 
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.SiteState;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.site.Topology;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -15,11 +18,23 @@ import java.util.function.Consumer;
 /** Requests review numbers for a command, instead of waiting for the refill in the background. */
 final class NumberRefills {
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final Links links;
   private final Consumer<Command> executor;
 
-  NumberRefills(LocalSite site, Links links, Consumer<Command> executor) {
+  NumberRefills(
+      LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Links links,
+      Consumer<Command> executor) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.links = links;
     this.executor = executor;
   }
@@ -35,14 +50,12 @@ final class NumberRefills {
         && readBlocks(projectId)
             .filter(blocks -> ReviewNumbers.countReserved(blocks) < count)
             .isPresent()) {
-      Tasks.await(
-          site.tasks()
+      Blocking.await(
+          scheduler
               .runAsync(() -> requestNumbers(projectId, count))
               .exceptionally(_ -> null)
               .completeOnTimeout(
-                  null,
-                  site.config().linkTimeout().dividedBy(2).toMillis(),
-                  TimeUnit.MILLISECONDS));
+                  null, config.linkTimeout().dividedBy(2).toMillis(), TimeUnit.MILLISECONDS));
     }
   }
 
@@ -63,7 +76,7 @@ final class NumberRefills {
   }
 
   private Optional<SiteState> readBlocks(long projectId) {
-    return site.readStale(
+    return cluster.readStale(
         projectId, view -> view.findSite(site.name()).map(ReviewNumbers::getLatestIncarnation));
   }
 

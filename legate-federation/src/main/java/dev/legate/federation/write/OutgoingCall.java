@@ -1,6 +1,7 @@
 package dev.legate.federation.write;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
@@ -9,16 +10,18 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
-import dev.legate.federation.site.Tasks;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +50,9 @@ final class OutgoingCall {
   }
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
@@ -63,18 +69,24 @@ final class OutgoingCall {
 
   OutgoingCall(
       LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
+      Scheduler scheduler,
       SiteTransport transport,
       CallOrdering ordering,
       ProjectWatcher watcher,
       String callee,
       long projectId) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
     this.callee = callee;
     this.projectId = projectId;
-    this.progressDeadline = Deadline.after(site.config().progressTimeout());
+    this.progressDeadline = Deadline.after(config.progressTimeout());
   }
 
   /**
@@ -152,12 +164,12 @@ final class OutgoingCall {
           return response.get();
         }
       }
-      Tasks.sleep(RETRY_DELAY);
+      Blocking.sleep(RETRY_DELAY);
     }
     throw new RefusedException(
         Code.UNAVAILABLE,
         "the request to %s made no progress for %d s"
-            .formatted(callee, site.config().progressTimeout().toSeconds()));
+            .formatted(callee, config.progressTimeout().toSeconds()));
   }
 
   private CallRequest orderRequest(CallRequest.Builder request, LogState log) {
@@ -188,9 +200,10 @@ final class OutgoingCall {
     Flow flow = new Flow();
     AtomicLong sentBytes = new AtomicLong();
     try {
-      Tasks.await(
+      Blocking.await(
           FileTransfer.sendAll(
-              site,
+              cluster,
+              scheduler,
               route,
               files,
               byteCount -> {
@@ -239,6 +252,6 @@ final class OutgoingCall {
   }
 
   private void recordProgress() {
-    progressDeadline = Deadline.after(site.config().progressTimeout());
+    progressDeadline = Deadline.after(config.progressTimeout());
   }
 }

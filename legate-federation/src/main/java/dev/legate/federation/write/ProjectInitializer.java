@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -17,6 +18,7 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.MembershipCursor;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,17 +38,21 @@ public final class ProjectInitializer {
   private static final double RETRIES_PER_SECOND = 0.1;
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
   private final SiteCalls calls;
   private final RateLimiter retryLimiter = RateLimiter.create(RETRIES_PER_SECOND);
 
-  public ProjectInitializer(LocalSite site, SiteCalls calls) {
+  public ProjectInitializer(LocalSite site, SiteLog cluster, Scheduler scheduler, SiteCalls calls) {
     this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.calls = calls;
     calls.register(INITIALIZE, (_, projectId, _) -> initializeAtPrimary(projectId));
   }
 
   public void start() {
-    site.tasks().repeat("apply the list of sites", SCAN_INTERVAL, this::advanceCursor);
+    scheduler.repeat("apply-list-of-sites", SCAN_INTERVAL, this::advanceCursor);
   }
 
   public void initializeProject(long projectId) {
@@ -66,14 +72,14 @@ public final class ProjectInitializer {
 
   @CanIgnoreReturnValue
   private Empty initializeAtPrimary(long projectId) {
-    site.cluster().syncCatalog();
+    cluster.syncCatalog();
     site.requireWritable();
     if (projectId != CATALOG_ID
         && (site.catalog().findProject(projectId).isEmpty() || site.isDeleted(projectId))) {
       throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
     }
     JoinSites sites = createJoinSites(site.loadTopology());
-    requireAccepted(site.cluster().submit(site.newCommand(projectId).setJoinSites(sites).build()));
+    requireAccepted(cluster.submit(site.newCommand(projectId).setJoinSites(sites).build()));
     return Empty.getDefaultInstance();
   }
 
@@ -81,7 +87,7 @@ public final class ProjectInitializer {
     if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
       return;
     }
-    if (!site.cluster().catalog().exists()) {
+    if (!cluster.catalog().exists()) {
       initializeAtPrimary(CATALOG_ID);
     }
     Topology topology = site.loadTopology();
@@ -129,7 +135,7 @@ public final class ProjectInitializer {
   private MembershipCursor readCursor(Topology topology) {
     JoinSites sites = createJoinSites(topology);
     MembershipCursor cursor =
-        Messages.readLocal(site.cluster().catalog(), CURSOR_KEY, MembershipCursor.parser());
+        Messages.readLocal(cluster.catalog(), CURSOR_KEY, MembershipCursor.parser());
     return cursor.getSites().equals(sites)
         ? cursor
         : MembershipCursor.newBuilder().setSites(sites).build();

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -12,6 +13,7 @@ import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.MethodTable;
 import dev.legate.federation.link.SiteTransport;
@@ -22,6 +24,7 @@ import dev.legate.federation.proto.ReadKeys;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
+import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,14 +45,26 @@ public final class SiteCalls {
       new SiteMethod<>("Synchronize", Empty.parser(), Empty.parser());
 
   private final LocalSite site;
+  private final SiteLog cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
-      LocalSite site, SiteTransport transport, CallOrdering ordering, ProjectWatcher watcher) {
+      LocalSite site,
+      SiteLog cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      SiteTransport transport,
+      CallOrdering ordering,
+      ProjectWatcher watcher) {
     this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
@@ -111,7 +126,8 @@ public final class SiteCalls {
   }
 
   OutgoingCall openCall(String callee, long projectId) {
-    return new OutgoingCall(site, transport, ordering, watcher, callee, projectId);
+    return new OutgoingCall(
+        site, cluster, config, scheduler, transport, ordering, watcher, callee, projectId);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -132,7 +148,7 @@ public final class SiteCalls {
     }
     if (!watcher.awaitCondition(
         projectId,
-        site.config().progressTimeout().dividedBy(4),
+        config.progressTimeout().dividedBy(4),
         view -> VersionVectors.covers(view.log().getApplied(), request.getAfter()))) {
       return CallResponse.newBuilder()
           .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
@@ -168,7 +184,7 @@ public final class SiteCalls {
    */
   private Optional<LogState> findLogWithRecord(long projectId, CallRequest request) {
     return request.getOrderedByCommand()
-        ? site.readStale(
+        ? cluster.readStale(
             projectId,
             view ->
                 view.requests()
@@ -178,6 +194,6 @@ public final class SiteCalls {
   }
 
   private LogState readLog(long projectId) {
-    return site.read(projectId, view -> view.log().state());
+    return cluster.read(projectId, view -> view.log().state());
   }
 }

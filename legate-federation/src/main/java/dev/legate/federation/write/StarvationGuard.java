@@ -1,6 +1,7 @@
 package dev.legate.federation.write;
 
 import com.google.common.cache.CacheBuilder;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.policy.CreationScopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -8,7 +9,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
-import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +27,8 @@ final class StarvationGuard {
 
   private record Contender(long projectId, String branch, String site) {}
 
-  private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
   private final CommandRouter router;
 
   /** Distinct old IDs, because a client that repeats one stale push has not lost a race. */
@@ -37,8 +39,10 @@ final class StarvationGuard {
           .<Contender, Set<String>>build()
           .asMap();
 
-  StarvationGuard(LocalSite site, CommandRouter router) {
-    this.site = site;
+  StarvationGuard(SiteLog cluster, Scheduler scheduler, CommandRouter router) {
+
+    this.cluster = cluster;
+    this.scheduler = scheduler;
     this.router = router;
   }
 
@@ -67,12 +71,12 @@ final class StarvationGuard {
     staleIds.add(staleId);
     if (staleIds.size() >= MAX_CONSECUTIVE_CONFLICTS
         && staleIdsByContender.remove(contender) != null) {
-      site.tasks().start("hand off " + contender.branch(), () -> handOff(contender));
+      scheduler.start("hand off " + contender.branch(), () -> handOff(contender));
     }
   }
 
   private void handOff(Contender contender) {
-    if (site.readStale(
+    if (cluster.readStale(
         contender.projectId(),
         view -> CreationScopes.isMovable(view, contender.branch(), contender.site()))) {
       router.moveLease(contender.projectId(), contender.branch(), contender.site());

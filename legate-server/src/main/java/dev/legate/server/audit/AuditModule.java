@@ -1,10 +1,11 @@
 package dev.legate.server.audit;
 
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.Routes;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 
@@ -16,15 +17,18 @@ public final class AuditModule implements AutoCloseable {
   private final PeriodicTask checker;
 
   public AuditModule(
-      SiteCluster cluster, Federation federation, Catalog catalog, MeterRegistry meters) {
+      SiteCluster cluster,
+      Federation federation,
+      Catalog catalog,
+      Scheduler scheduler,
+      MeterRegistry meters) {
     FlaggedWrites flaggedWrites = new FlaggedWrites(catalog, federation);
     log = new AuditLog(cluster, flaggedWrites);
     checker =
-        new PeriodicTask(
+        scheduler.repeat(
             "revocation-checker",
             CHECK_INTERVAL,
             new RevocationChecker(cluster, federation, flaggedWrites, meters)::checkNewRecords);
-    checker.start();
   }
 
   public AuditLog log() {

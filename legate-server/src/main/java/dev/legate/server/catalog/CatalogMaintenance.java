@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.AccessToken;
@@ -18,6 +17,8 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Secrets;
 import dev.legate.server.auth.TokenScope;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class CatalogMaintenance implements AutoCloseable {
       Federation federation,
       ProjectCloser closer,
       CatalogConfig config,
+      Scheduler scheduler,
       Clock clock) {
     this.catalog = catalog;
     this.cluster = cluster;
@@ -56,7 +58,7 @@ final class CatalogMaintenance implements AutoCloseable {
     this.closer = closer;
     this.config = config;
     this.clock = clock;
-    this.task = new PeriodicTask("catalog-maintenance", INTERVAL, this::runOnce);
+    this.task = scheduler.createTask("catalog-maintenance", INTERVAL, this::runOnce);
   }
 
   void start() {

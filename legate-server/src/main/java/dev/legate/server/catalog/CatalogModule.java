@@ -9,6 +9,7 @@ import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.OidcService;
 import dev.legate.server.auth.SessionService;
 import dev.legate.server.http.Routes;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class CatalogModule implements AutoCloseable {
       CatalogConfig config,
       SiteCluster cluster,
       Federation federation,
+      Scheduler scheduler,
       MeterRegistry meters,
       Clock clock) {
     this.clock = clock;
@@ -54,7 +56,8 @@ public final class CatalogModule implements AutoCloseable {
     projects = new ProjectService(catalog, federation, closer, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(catalog, cluster, federation);
-    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, clock);
+    maintenance =
+        new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler, clock);
     oidc =
         Optional.ofNullable(config.oidc())
             .map(provider -> new OidcService(provider, catalog, authenticator));

@@ -6,7 +6,6 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
@@ -28,6 +27,7 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * Carries out this site's requests to merge when ready, in the shards that this node leads.
@@ -70,10 +68,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final FailureIsolator isolator;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
-  private final PeriodicTask poller =
-      new PeriodicTask("auto-merge-poller", POLL_INTERVAL, this::pollShards);
-  private final ExecutorService executor =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("auto-merge").factory());
+  private final Scheduler scheduler;
 
   public AutoMergeWorker(
       SiteCluster cluster,
@@ -84,6 +79,7 @@ public final class AutoMergeWorker implements AutoCloseable {
       MergeChecker checker,
       MergeService merges,
       Admission admission,
+      Scheduler scheduler,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
@@ -92,19 +88,18 @@ public final class AutoMergeWorker implements AutoCloseable {
     this.store = store;
     this.checker = checker;
     this.merges = merges;
+    this.scheduler = scheduler.openScope();
     this.job = admission.newJob("merge when ready", Double.MAX_VALUE);
     this.isolator = new FailureIsolator("auto_merge", meters);
   }
 
   public void start() {
-    poller.start();
+    scheduler.repeat("auto-merge-poller", POLL_INTERVAL, this::pollShards);
   }
 
   @Override
   public void close() {
-    poller.close();
-    executor.shutdownNow();
-    executor.close();
+    scheduler.close();
   }
 
   private void pollShards() {
@@ -135,10 +130,12 @@ public final class AutoMergeWorker implements AutoCloseable {
     if (!inputs.equals(evaluatedInputs.get(projectId))
         && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
         && runningProjectIds.add(projectId)) {
-      executor.execute(() -> {
-        isolator.runTask("project " + projectId, () -> evaluateProject(projectId, inputs));
-        runningProjectIds.remove(projectId);
-      });
+      scheduler.start(
+          "merge when ready",
+          () -> {
+            isolator.runTask("project " + projectId, () -> evaluateProject(projectId, inputs));
+            runningProjectIds.remove(projectId);
+          });
     }
   }
 

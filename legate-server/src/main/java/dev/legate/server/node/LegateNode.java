@@ -23,6 +23,7 @@ import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -97,25 +98,36 @@ public final class LegateNode implements AutoCloseable {
 
   private void startModules() throws IOException {
     Clock clock = Clock.systemUTC();
+    Scheduler scheduler = closeOnStop(Scheduler.withSystemClock());
     PrometheusMeterRegistry meters = createMeterRegistry();
     Admission admission = new Admission(config.git().toAdmissionConfig(), meters);
     NodeStore store =
         closeOnStop(
-            DataDirectory.openStore(config.toNodeSettings(), config.storage(), admission, meters));
+            DataDirectory.openStore(
+                config.toNodeSettings(), config.storage(), admission, scheduler, meters));
     needsRestart = store::needsReopening;
     ClusterNode cluster =
-        closeOnStop(ClusterNode.open(config.toNodeSettings(), config.cluster(), store, meters));
+        closeOnStop(
+            ClusterNode.open(config.toNodeSettings(), config.cluster(), store, scheduler, meters));
     FederationNode federation =
-        closeOnStop(new FederationNode(config.federation(), cluster, meters, clock));
+        closeOnStop(new FederationNode(config.federation(), cluster, scheduler, meters, clock));
 
     CatalogModule catalog =
-        closeOnStop(new CatalogModule(config.catalog(), cluster, federation, meters, clock));
+        closeOnStop(
+            new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =
         closeOnStop(
             new ReviewModule(
-                config.dataDirectory(), cluster, federation, catalog, diffs, admission, meters));
+                config.dataDirectory(),
+                cluster,
+                federation,
+                catalog,
+                diffs,
+                admission,
+                scheduler,
+                meters));
     GitModule git =
         new GitModule(
             config.git(),
@@ -139,8 +151,8 @@ public final class LegateNode implements AutoCloseable {
                 meters,
                 clock));
     AuditModule audit =
-        closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), meters));
-    WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, clock));
+        closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), scheduler, meters));
+    WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
     new HealthRoutes(() -> !stopping && cluster.isReady(), cluster, catalog.authenticator(), meters)
         .register(routes);

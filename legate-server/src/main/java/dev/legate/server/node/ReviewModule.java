@@ -30,6 +30,7 @@ import dev.legate.server.review.VoteQueueWorker;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchIndexer;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 
@@ -53,12 +54,13 @@ public final class ReviewModule implements AutoCloseable {
       CatalogModule catalog,
       DiffService diffs,
       Admission admission,
+      Scheduler scheduler,
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
     VoteQueue voteQueue =
         new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
-    voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, meters);
+    voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, scheduler, meters);
     services = ReviewServices.create(store, federation, users, diffs, voteQueue);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
@@ -75,8 +77,9 @@ public final class ReviewModule implements AutoCloseable {
             mergeChecker,
             merges,
             admission,
+            scheduler,
             meters);
-    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, meters);
+    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, scheduler, meters);
     search =
         new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());

@@ -37,6 +37,7 @@ import dev.legate.server.web.review.SearchPages;
 import dev.legate.server.web.review.ThreadLoader;
 import dev.legate.server.web.review.ViewedFiles;
 import dev.legate.server.webhook.WebhookService;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
 
 /** Wires the web pages to the services of the other modules. */
@@ -50,14 +51,19 @@ final class WebModule implements AutoCloseable {
   private final DiffPresenter presenter;
   private final StatusHistory history;
 
-  WebModule(ClusterNode cluster, Federation federation, DiffService diffs, Clock clock) {
+  WebModule(
+      ClusterNode cluster,
+      Federation federation,
+      DiffService diffs,
+      Scheduler scheduler,
+      Clock clock) {
     this.cluster = cluster;
     this.federation = federation;
     this.diffs = diffs;
     this.clock = clock;
     pages = new PageRenderer(federation, assets);
     presenter = new DiffPresenter(diffs, pages);
-    history = new StatusHistory(federation, clock);
+    history = new StatusHistory(federation, scheduler, clock);
   }
 
   void registerRoutes(

@@ -3,9 +3,10 @@ package dev.legate.server.review;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
-import dev.legate.cluster.concurrent.PeriodicTask;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -19,14 +20,18 @@ public final class VoteQueueWorker implements AutoCloseable {
   private final Federation federation;
   private final VoteQueue queue;
   private final FailureIsolator isolator;
-  private final PeriodicTask poller =
-      new PeriodicTask("vote-queue", Duration.ofSeconds(1), this::sendVotes);
+  private final PeriodicTask poller;
 
   public VoteQueueWorker(
-      SiteCluster cluster, Federation federation, VoteQueue queue, MeterRegistry meters) {
+      SiteCluster cluster,
+      Federation federation,
+      VoteQueue queue,
+      Scheduler scheduler,
+      MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
     this.queue = queue;
+    this.poller = scheduler.createTask("vote-queue", Duration.ofSeconds(1), this::sendVotes);
     this.isolator = new FailureIsolator("vote_queue", meters);
   }
 

@@ -7,6 +7,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +31,14 @@ public final class SearchIndexer implements AutoCloseable {
   private final SiteCluster cluster;
   private final FailureIsolator isolator;
 
-  /** Stops without an interrupt, which would close the files that Lucene is writing. */
-  private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("search-indexer").factory());
+  private final Scheduler scheduler;
+
+  /**
+   * Held by each background step, because an interrupt would close the files that Lucene writes.
+   */
+  private final Object stepLock = new Object();
+
+  private volatile boolean closed;
 
   private @Nullable SearchIndex index;
   private boolean discarded;
@@ -46,21 +48,27 @@ public final class SearchIndexer implements AutoCloseable {
     T run(SearchIndex index) throws IOException;
   }
 
-  public SearchIndexer(Path directory, SiteCluster cluster, MeterRegistry meters) {
+  public SearchIndexer(
+      Path directory, SiteCluster cluster, Scheduler scheduler, MeterRegistry meters) {
     this.directory = directory;
     this.cluster = cluster;
+    this.scheduler = scheduler.openScope();
     this.isolator = new FailureIsolator("search", meters);
   }
 
   public void start() {
-    schedule(UPDATE_INTERVAL, this::updateLocalShards);
-    schedule(COMMIT_INTERVAL, this::commitIfOpen);
+    scheduler.repeat(
+        "search-update", UPDATE_INTERVAL, () -> runUnlessClosed(this::updateLocalShards));
+    scheduler.repeat("search-commit", COMMIT_INTERVAL, () -> runUnlessClosed(this::commitIfOpen));
   }
 
   @Override
   public void close() {
+    closed = true;
+    synchronized (stepLock) {
+      runLogged(this::commitIfOpen);
+    }
     scheduler.close();
-    runLogged(this::commitIfOpen);
     findOpenIndex().ifPresent(SearchIndex::close);
   }
 
@@ -82,7 +90,7 @@ public final class SearchIndexer implements AutoCloseable {
 
   private synchronized SearchIndex openIndex() throws IOException {
     if (index == null) {
-      if (scheduler.isShutdown()) {
+      if (closed) {
         throw new RefusedException(Code.UNAVAILABLE, "the node is stopping");
       }
       if (discarded && Files.exists(directory)) {
@@ -108,7 +116,7 @@ public final class SearchIndexer implements AutoCloseable {
 
   private void updateLocalShards() {
     for (ShardLocation location : cluster.listShards()) {
-      if (location.nodes().contains(cluster.nodeName()) && !scheduler.isShutdown()) {
+      if (location.nodes().contains(cluster.nodeName()) && !closed) {
         runLogged(() -> updateShard(location.shardId()));
       }
     }
@@ -136,10 +144,12 @@ public final class SearchIndexer implements AutoCloseable {
     }
   }
 
-  private void schedule(Duration interval, Runnable task) {
-    var _ =
-        scheduler.scheduleWithFixedDelay(
-            () -> runLogged(task), interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+  private void runUnlessClosed(Runnable step) {
+    synchronized (stepLock) {
+      if (!closed) {
+        step.run();
+      }
+    }
   }
 
   private static void runLogged(Runnable task) {

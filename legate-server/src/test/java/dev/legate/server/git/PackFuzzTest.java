@@ -17,6 +17,7 @@ import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.pack.EntryHeader;
 import dev.legate.storage.pack.PackFormat;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -51,7 +52,9 @@ class PackFuzzTest {
   void openStore(@TempDir Path directory) throws IOException {
     var meters = new SimpleMeterRegistry();
     admission = new Admission(AdmissionConfig.defaults(), meters);
-    store = NodeStore.open(directory, StorageConfig.defaults(), admission, meters);
+    store =
+        NodeStore.open(
+            directory, StorageConfig.defaults(), admission, Scheduler.withSystemClock(), meters);
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
@@ -113,9 +114,12 @@ final class ConsensusBenchmark implements Callable<Integer> {
               settings.storeDirectory(),
               StorageConfig.defaults(),
               new Admission(AdmissionConfig.defaults(), meters),
+              Scheduler.withSystemClock(),
               meters);
       closer.register(store::close);
-      ClusterNode node = ClusterNode.open(settings, ClusterConfig.defaults(), store, meters);
+      ClusterNode node =
+          ClusterNode.open(
+              settings, ClusterConfig.defaults(), store, Scheduler.withSystemClock(), meters);
       closer.register(node::close);
       node.start();
       nodes.add(node);

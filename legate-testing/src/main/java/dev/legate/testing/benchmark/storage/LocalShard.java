@@ -20,6 +20,7 @@ import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.Closeable;
@@ -49,6 +50,7 @@ final class LocalShard implements Closeable {
             directory.resolve("store"),
             StorageConfig.defaults(),
             new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry()),
+            Scheduler.withSystemClock(),
             meters);
     store = node.openShard(1);
   }
