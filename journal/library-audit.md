@@ -135,3 +135,16 @@ and the differences were of the same kinds. There were two more findings:
 - With a rate limiter, RocksDB takes its initial rate as `delayed_write_rate`. That was 2 GB/s instead
   of 16 MB/s, so writes were hardly slowed before they were stopped. It is now set to 16 MB/s; the pacing of
   background writes was measured before that.
+
+## Third audit
+
+A model that wrote none of the code read our calls of JGit's walks and commit parsers against its source, and
+the election code of Ratis, which the earlier audits had left out.
+
+| Assumption | Actual behavior | Evidence | Fix |
+|---|---|---|---|
+| `markUninteresting` leaves out every commit that its argument reaches. | The walk ends six commits after the last one that its commit times call relevant (`PendingGenerator.OVER_SCAN`). | With random commit times, a review listed commits that its target had. Uploads, comparisons and webhook payloads used the same walk. | `NewCommits` verifies the oldest commits of the result. `RevisionRangesTest` |
+
+`isMergedInto`, `parsePersonIdent`, `FooterLine` and `getFullMessage` behave as their callers assume. A fetch may still get
+too many commits from that walk, which is harmless. The files in an archive of a commit dated after January 2038 get a wrong
+time, because JGit keeps commit times in 32 bits.

@@ -9,12 +9,12 @@ import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.revwalk.filter.RevFilter;
 
@@ -75,14 +75,15 @@ public final class RevisionRanges {
       throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
-      walk.sort(RevSort.TOPO);
-      walk.markStart(walk.parseCommit(ObjectId.fromString(revision.getHeadId())));
-      walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
+      RevCommit head = walk.parseCommit(ObjectId.fromString(revision.getHeadId()));
+      List<RevCommit> excluded = new ArrayList<>();
+      excluded.add(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
       if (!revision.getParentId().isEmpty()) {
-        walk.markUninteresting(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
+        excluded.add(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
       }
       return Lists.transform(
-          Lists.newArrayList(walk).reversed(), commit -> parseCommit(reader, commit));
+          NewCommits.listCommits(walk, head, excluded).reversed(),
+          commit -> parseCommit(reader, commit));
     }
   }
 

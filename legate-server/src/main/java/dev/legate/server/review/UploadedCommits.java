@@ -3,7 +3,6 @@ package dev.legate.server.review;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Sets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.UploadedCommit;
@@ -18,7 +17,6 @@ import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.RevSort;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Reads the commits that a push submits for review. */
@@ -63,11 +61,7 @@ final class UploadedCommits {
 
   private static List<RevCommit> listNewFirstParents(RevWalk walk, RevCommit tip, RevCommit target)
       throws IOException {
-    walk.reset();
-    walk.sort(RevSort.TOPO);
-    walk.markStart(tip);
-    walk.markUninteresting(target);
-    Set<RevCommit> newCommits = Sets.newHashSet(walk);
+    Set<RevCommit> newCommits = Set.copyOf(NewCommits.listCommits(walk, tip, List.of(target)));
     List<RevCommit> chain = new ArrayList<>(List.of(tip));
     while (chain.getLast().getParentCount() > 0
         && newCommits.contains(chain.getLast().getParent(0))) {

@@ -14,6 +14,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.Json;
+import dev.legate.server.review.NewCommits;
 import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -129,14 +130,15 @@ final class RefEvents implements WebhookEvent.Source {
       payload.put("forced", !ref.getOldId().isEmpty());
       return;
     }
-    if (!baseId.isEmpty()) {
+    Iterable<RevCommit> pushed = walk;
+    if (baseId.isEmpty()) {
+      walk.markStart(head);
+    } else {
       RevCommit base = walk.parseCommit(ObjectId.fromString(baseId));
       payload.put("forced", !ref.getOldId().isEmpty() && !walk.isMergedInto(base, head));
-      walk.reset();
-      walk.markUninteresting(base);
+      pushed = NewCommits.listCommits(walk, head, List.of(base));
     }
-    walk.markStart(head);
-    List<RevCommit> commits = ImmutableList.copyOf(Iterables.limit(walk, MAX_COMMIT_COUNT + 1));
+    List<RevCommit> commits = ImmutableList.copyOf(Iterables.limit(pushed, MAX_COMMIT_COUNT + 1));
     for (RevCommit commit :
         commits.subList(0, Math.min(commits.size(), MAX_COMMIT_COUNT)).reversed()) {
       payload.withArrayProperty("commits").add(renderCommit(htmlUrl, walk, commit));

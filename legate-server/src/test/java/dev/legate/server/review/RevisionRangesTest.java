@@ -2,6 +2,10 @@ package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import dev.legate.core.proto.Revision;
 import dev.legate.server.ScratchRepository;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,6 +68,42 @@ class RevisionRangesTest {
             .map(ObjectId::name)
             .containsExactlyInAnyOrderElementsOf(
                 repository.runScript("git merge-base --independent " + names, "").lines().toList());
+      }
+    }
+  }
+
+  @Test
+  void revisionHasOnlyTheCommitsThatItsTargetLacksWhateverTheCommitTimes(@TempDir Path directory)
+      throws IOException {
+    Random random = new Random(1);
+    try (ScratchRepository repository = new ScratchRepository(directory)) {
+      List<ObjectId> commits = new ArrayList<>(List.of(insertCommit(repository.inserter(), 0)));
+      SetMultimap<ObjectId, String> reachable = HashMultimap.create();
+      reachable.put(commits.getFirst(), commits.getFirst().name());
+      for (int index = 1; index < 300; index++) {
+        ObjectId[] parents =
+            random
+                .ints(1 + random.nextInt(2), Math.max(0, index - 5), index)
+                .distinct()
+                .mapToObj(commits::get)
+                .toArray(ObjectId[]::new);
+        ObjectId head = insertCommit(repository.inserter(), random.nextInt(1 << 20), parents);
+        reachable.put(head, head.name());
+        List.of(parents).forEach(parent -> reachable.putAll(head, reachable.get(parent)));
+        ObjectId target = commits.get(random.nextInt(index));
+        commits.add(head);
+
+        for (List<ObjectId> pair : List.of(List.of(head, target), List.of(target, head))) {
+          Revision revision =
+              Revision.newBuilder()
+                  .setHeadId(pair.getFirst().name())
+                  .setTargetTipId(pair.getLast().name())
+                  .build();
+          assertThat(RevisionRanges.listCommits(repository.reader(), revision))
+              .map(ObjectId::name)
+              .containsExactlyInAnyOrderElementsOf(
+                  Sets.difference(reachable.get(pair.getFirst()), reachable.get(pair.getLast())));
+        }
       }
     }
   }
