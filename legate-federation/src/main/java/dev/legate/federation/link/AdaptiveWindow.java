@@ -6,8 +6,8 @@ package dev.legate.federation.link;
  * including the delay of retransmissions. It reads no clock, and is not thread-safe.
  */
 public final class AdaptiveWindow {
-  /** Twice what 1 Gbit/s carries in 200 ms. A larger window would not fit the default heap. */
-  private static final long MAX_BYTES = 48 << 20;
+  /** Twice what 1 Gbit/s carries in 200 ms, if the heap allows: it holds each byte twice. */
+  private static final long MAX_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 20);
 
   /** Keeps every request far from its timeout. */
   private static final long MAX_LATENCY_MILLIS = 2000;
