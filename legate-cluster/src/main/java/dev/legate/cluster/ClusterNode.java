@@ -134,6 +134,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                 () -> {
                   if (isLeader(METADATA_SHARD_ID)) {
                     loadCollector.refreshLoads(context.topology().get());
+                  } else {
+                    loadCollector.clearLoads();
                   }
                 }),
             scheduler.createTask("project-moves", Duration.ofMillis(100), mover::advanceMove),

@@ -43,12 +43,6 @@ public final class ShardHandle implements AutoCloseable {
         projectId);
   }
 
-  /** Like {@link #project}, but refuses if the project has moved since the caller located it. */
-  public ProjectView requireProject(long projectId) {
-    ProjectPlacements.requireActive(reader(), projectId);
-    return getActiveProject(projectId);
-  }
-
   ProjectView getActiveProject(long projectId) {
     return new ProjectView(reader(), site, projectId);
   }

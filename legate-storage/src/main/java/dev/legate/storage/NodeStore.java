@@ -97,6 +97,11 @@ public final class NodeStore implements AutoCloseable {
     maintenance.getScrubber().setRepairSource(repairSource);
   }
 
+  /** Returns the space until uploads are refused, which is negative if they are. */
+  public long getUnreservedBytes() {
+    return resources.disk().getFreeBytes() - config().minimumFreeBytes();
+  }
+
   /** Throws a refusal if the disk is nearly full. */
   public void requireFreeSpace() {
     resources.disk().requireSpaceForUpload();

@@ -21,10 +21,12 @@ import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import io.micrometer.core.instrument.Timer;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +75,14 @@ public final class ProjectObjects {
     ObjectManifest manifest = new ObjectTables(shard.getObjectReader(), projectId).getManifest();
     return manifest.getHotBytes()
         + manifest.getPacksList().stream().mapToLong(PackInfo::getSize).sum();
+  }
+
+  /** Like {@link #computeSizeBytes}, with LFS objects and the packs that await deletion. */
+  public long measureDiskBytes() {
+    // Unlike Files.size, this takes a file that was just deleted for an empty one.
+    File[] files = source.directory().toFile().listFiles();
+    return source.tables().getManifest().getHotBytes()
+        + (files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum());
   }
 
   /**

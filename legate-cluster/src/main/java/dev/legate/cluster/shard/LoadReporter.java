@@ -1,6 +1,6 @@
 package dev.legate.cluster.shard;
 
-import com.google.common.util.concurrent.AtomicLongMap;
+import com.google.common.base.Ticker;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.LoadReport;
@@ -14,20 +14,23 @@ import dev.legate.storage.ShardStore;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Reports this node's requests, and the sizes of the projects that it leads. */
+/** Reports this node's requests and free space, and the sizes of the projects that it leads. */
 public final class LoadReporter {
   private static final RpcMethod<Empty, LoadReport> GET_LOAD =
       RpcMethod.unary(
           "legate.Cluster/GetLoad", Empty.getDefaultInstance(), LoadReport.getDefaultInstance());
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;
   private final ShardRegistry shards;
-  private final AtomicLongMap<Long> requestCounts = AtomicLongMap.create();
+  private final RequestCounter requests;
 
   public LoadReporter(NodeContext context, ShardRegistry shards) {
     this.context = context;
     this.shards = shards;
+    requests =
+        new RequestCounter(
+            context.settings().dataDirectory().resolve("request-counts"), Ticker.systemTicker());
   }
 
   public void register(RpcServer server) {
@@ -35,7 +38,7 @@ public final class LoadReporter {
   }
 
   public void countRequest(long projectId) {
-    requestCounts.incrementAndGet(projectId);
+    requests.countRequest(projectId);
   }
 
   /** Returns empty if {@code node} does not answer. */
@@ -51,11 +54,10 @@ public final class LoadReporter {
   }
 
   private LoadReport createReport() {
-    LoadReport.Builder report = LoadReport.newBuilder();
-    requestCounts
-        .asMap()
-        .keySet()
-        .forEach(id -> report.putRequestCounts(id, requestCounts.remove(id)));
+    LoadReport.Builder report =
+        LoadReport.newBuilder()
+            .putAllRequestCounts(requests.readCounts())
+            .setFreeBytes(context.store().getUnreservedBytes());
     for (Shard shard : shards.list()) {
       if (shard.isLeader() && shard.id() != SiteCluster.METADATA_SHARD_ID) {
         report.putShards(shard.id(), measureProjects(shard.getReplica().store()));
@@ -69,7 +71,7 @@ public final class LoadReporter {
     try (ShardSnapshot snapshot = store.openSnapshot()) {
       snapshot.listProjectIds().stream()
           .filter(id -> ProjectPlacements.isActive(snapshot.reader(), id))
-          .forEach(id -> sizes.putSizes(id, store.objects(id).computeSizeBytes()));
+          .forEach(id -> sizes.putSizes(id, store.objects(id).measureDiskBytes()));
     }
     return sizes.build();
   }

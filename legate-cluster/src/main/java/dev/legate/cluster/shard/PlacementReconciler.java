@@ -185,7 +185,7 @@ public final class PlacementReconciler {
     boolean canTakeLoad =
         status.getCommitIndex() - transfer.firstCommitIndex() < MIN_BUSY_ENTRIES
             || context.consensus().health().getWarmUpProgress(successor.get().getNode())
-                >= Placements.computeWeightRank(context.topology().get(), shardId);
+                >= Placements.computeLeaderRank(context.topology().get(), shardId);
     if (transfer.start().isExpired() && canTakeLoad) {
       group.transferLeadership(successor.get().getNode());
     } else {

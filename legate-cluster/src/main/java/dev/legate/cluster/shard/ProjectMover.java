@@ -91,7 +91,7 @@ public final class ProjectMover {
     while (count < Math.min(MAX_BATCH_PROJECT_COUNT, move.getProjectIdsCount())
         && byteCount < MAX_BATCH_BYTES) {
       byteCount +=
-          source.getReplica().store().objects(move.getProjectIds(count++)).computeSizeBytes();
+          source.getReplica().store().objects(move.getProjectIds(count++)).measureDiskBytes();
     }
     return count;
   }

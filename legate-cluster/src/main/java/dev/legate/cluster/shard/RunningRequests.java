@@ -10,6 +10,7 @@ import dev.legate.cluster.rpc.RpcServer;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.ProjectDirectory;
 import dev.legate.core.RefusedException;
+import dev.legate.storage.ShardStore;
 import java.time.Duration;
 
 /** The projects that this node's requests use, so that a shard leaves only after those end. */
@@ -52,11 +53,23 @@ public final class RunningRequests {
     }
   }
 
+  /**
+   * Includes the requests for projects that have left the shard, which can read their old files.
+   */
+  boolean usesFilesOf(int shardId) {
+    ShardStore store = context.store().openShard(shardId);
+    return projectIds.elementSet().stream()
+        .anyMatch(id -> isAssignedTo(id, shardId) || store.objects(id).measureDiskBytes() > 0);
+  }
+
   private boolean isInUse(int shardId) {
     // A node that has yet to learn of the change still admits new requests.
     return Placements.listDesiredMembers(context.topology().getPlacement(shardId))
             .contains(context.nodeName())
-        || projectIds.elementSet().stream()
-            .anyMatch(id -> directory.getAssignment(id).shardId() == shardId);
+        || projectIds.elementSet().stream().anyMatch(id -> isAssignedTo(id, shardId));
+  }
+
+  private boolean isAssignedTo(long projectId, int shardId) {
+    return directory.getAssignment(projectId).shardId() == shardId;
   }
 }

@@ -1,7 +1,8 @@
 package dev.legate.cluster.topology;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.LoadReport;
@@ -17,12 +18,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Collects the sizes and the traffic of all projects from the nodes, for the placement planner. */
+/** Collects project sizes, request counts and free disk space from the nodes, for the planner. */
 public final class LoadCollector {
-  private static final Duration INTERVAL = Duration.ofMinutes(1);
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration MAX_INTERVAL = Duration.ofMinutes(5);
 
-  /** Long, so that shards do not move with the time of day. */
-  private static final Duration TRAFFIC_HALF_LIFE = Duration.ofDays(1);
+  /** A measurement reads every project, so the pause after it is this multiple of its duration. */
+  private static final int PAUSE_FACTOR = 100;
 
   /** What must be unchanged for a measurement to describe a topology. */
   private record Layout(long placementEpoch, int nodeCount, List<Integer> shardIds) {
@@ -34,12 +36,17 @@ public final class LoadCollector {
     }
   }
 
-  private record Measurement(Layout layout, ProjectLoads loads, Deadline expiry) {}
+  private record Measurement(
+      Layout layout, Optional<ProjectLoads> loads, DiskSpace disks, Deadline expiry) {}
 
   private final Function<String, Optional<LoadReport>> fetchReport;
-  private final Map<Long, Double> requestCounts = new HashMap<>();
-  private long lastPollNanos = System.nanoTime();
-  private volatile Optional<Measurement> latest = Optional.empty();
+
+  // The last known values stand in for nodes and shards that do not answer.
+  private final Map<String, Long> freeBytes = new HashMap<>();
+  private final Map<String, Map<Long, Long>> requestCountsByNode = new HashMap<>();
+  private final Map<Integer, Map<Long, Long>> sizesByShard = new HashMap<>();
+
+  private volatile Measurement latest = createEmptyMeasurement();
 
   public LoadCollector(Function<String, Optional<LoadReport>> fetchReport) {
     this.fetchReport = fetchReport;
@@ -47,45 +54,72 @@ public final class LoadCollector {
 
   /** Polls the nodes, unless the latest measurement is recent and describes {@code topology}. */
   public void refreshLoads(Topology topology) {
-    if (topology.hasMove()
-        || findMeasurement(topology).filter(found -> !found.expiry().isExpired()).isPresent()) {
+    if (!latest.expiry().isExpired() && describes(latest, topology)) {
       return;
     }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Layout layout = Layout.of(topology);
+    boolean isComplete = pollNodes(topology).containsAll(layout.shardIds());
+    Map<Long, Double> requestCounts = new HashMap<>();
+    for (Map<Long, Long> counts : requestCountsByNode.values()) {
+      counts.forEach((id, count) -> requestCounts.merge(id, (double) count, Double::sum));
+    }
+    ProjectLoads loads = new ProjectLoads(sizesByShard, requestCounts);
+    Duration pause = Comparators.min(MAX_INTERVAL, stopwatch.elapsed().multipliedBy(PAUSE_FACTOR));
+    latest =
+        new Measurement(
+            layout,
+            Optional.of(loads).filter(_ -> isComplete),
+            new DiskSpace(topology, freeBytes, id -> loads.getShard(id).storedBytes()),
+            Deadline.after(
+                isComplete ? Comparators.max(MIN_INTERVAL, pause) : pause.dividedBy(10)));
+  }
+
+  /** Discards the measurement of a former leader, which would be outdated in its next term. */
+  public void clearLoads() {
+    latest = createEmptyMeasurement();
+    List.of(freeBytes, requestCountsByNode, sizesByShard).forEach(Map::clear);
+  }
+
+  /** Returns empty if a shard has not reported, or a move of projects has ended since. */
+  Optional<ProjectLoads> findLoads(Topology topology) {
+    Measurement measurement = latest;
+    return measurement.loads().filter(_ -> describes(measurement, topology));
+  }
+
+  DiskSpace getDiskSpace() {
+    return latest.disks();
+  }
+
+  /** Returns the IDs of the shards that were reported. */
+  private Set<Integer> pollNodes(Topology topology) {
     Set<String> nodes =
         topology.getNodesList().stream().map(TopologyNode::getName).collect(Collectors.toSet());
-    List<LoadReport> reports =
-        Parallel.computeAll(nodes, fetchReport).values().stream()
-            .flatMap(Optional::stream)
-            .toList();
-    long nowNanos = System.nanoTime();
-    double decay = Math.pow(0.5, (double) (nowNanos - lastPollNanos) / TRAFFIC_HALF_LIFE.toNanos());
-    lastPollNanos = nowNanos;
-    requestCounts.replaceAll((_, count) -> count * decay);
-    Table<Integer, Long, Long> sizes = HashBasedTable.create();
-    Set<Integer> reportedShardIds = new HashSet<>();
-    for (LoadReport report : reports) {
-      report
-          .getRequestCountsMap()
-          .forEach((id, count) -> requestCounts.merge(id, (double) count, Double::sum));
-      report
-          .getShardsMap()
-          .forEach((shardId, shard) -> sizes.row(shardId).putAll(shard.getSizesMap()));
-      reportedShardIds.addAll(report.getShardsMap().keySet());
-    }
-    Layout layout = Layout.of(topology);
-    if (reportedShardIds.containsAll(layout.shardIds())) {
-      latest =
-          Optional.of(
-              new Measurement(
-                  layout, new ProjectLoads(sizes, requestCounts), Deadline.after(INTERVAL)));
-    }
+    freeBytes.keySet().retainAll(nodes);
+    requestCountsByNode.keySet().retainAll(nodes);
+    Set<Integer> shardIds = new HashSet<>();
+    Parallel.computeAll(nodes, fetchReport)
+        .forEach((node, answer) ->
+            answer.ifPresent(report -> {
+              freeBytes.put(node, report.getFreeBytes());
+              requestCountsByNode.put(node, report.getRequestCountsMap());
+              sizesByShard.putAll(
+                  Maps.transformValues(report.getShardsMap(), LoadReport.Shard::getSizesMap));
+              shardIds.addAll(report.getShardsMap().keySet());
+            }));
+    return shardIds;
   }
 
-  Optional<ProjectLoads> findLoads(Topology topology) {
-    return findMeasurement(topology).map(Measurement::loads);
+  /** A move in progress changes only its own two shards, which the planner leaves alone. */
+  private static boolean describes(Measurement measurement, Topology topology) {
+    return topology.hasMove() || measurement.layout().equals(Layout.of(topology));
   }
 
-  private Optional<Measurement> findMeasurement(Topology topology) {
-    return latest.filter(measurement -> measurement.layout().equals(Layout.of(topology)));
+  private static Measurement createEmptyMeasurement() {
+    return new Measurement(
+        Layout.of(Topology.getDefaultInstance()),
+        Optional.empty(),
+        DiskSpace.UNLIMITED,
+        Deadline.after(Duration.ZERO));
   }
 }

@@ -2,9 +2,6 @@ package dev.legate.cluster.topology;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Multiset;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.ProjectMove;
@@ -14,43 +11,51 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.core.number.UniqueIds;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Decides where shards belong. It has no state beyond one plan and does no I/O. */
 public final class PlacementPlanner {
   public static final int REPLICA_COUNT = 3;
 
-  /** Bounds the snapshot traffic that rebalancing and rebuilding send to one node. */
-  private static final int MAX_INCOMING_MOVES = 2;
+  /**
+   * All that a plan depends on.
+   *
+   * @param loads empty if no measurement describes the topology
+   * @param lostNodes the nodes that have been silent for the rebuild delay
+   */
+  record Input(
+      Topology topology,
+      Optional<ProjectLoads> loads,
+      DiskSpace disks,
+      List<String> unreachableNodes,
+      List<String> lostNodes) {}
 
-  private final Topology.Builder plan;
+  private final Topology.Builder topology;
+  private final PlacementPlan plan;
   private final List<String> lostNodes;
   private final List<String> stayingNodes;
-  private final List<String> destinations;
-  private final Multiset<String> replicaCounts = HashMultiset.create();
-  private final Multiset<String> incomingCounts = HashMultiset.create();
 
-  private PlacementPlanner(
-      Topology topology, Predicate<String> isReachable, Predicate<String> isLost) {
-    plan = topology.toBuilder();
+  private PlacementPlanner(Input input) {
+    topology = input.topology().toBuilder();
     List<String> nodes =
         topology.getNodesList().stream()
             .filter(node -> !node.getLeaving())
             .map(TopologyNode::getName)
             .toList();
-    List<String> lost = nodes.stream().filter(isLost).toList();
+    List<String> lost = nodes.stream().filter(input.lostNodes()::contains).toList();
     // Without spare nodes, a shard keeps its lost member in case that returns.
     lostNodes = nodes.size() - lost.size() >= REPLICA_COUNT ? lost : List.of();
     stayingNodes = nodes.stream().filter(node -> !lostNodes.contains(node)).toList();
-    destinations = stayingNodes.stream().filter(isReachable).toList();
-    countReplicas();
+    plan =
+        new PlacementPlan(
+            topology,
+            stayingNodes.stream().filter(node -> !input.unreachableNodes().contains(node)).toList(),
+            input.disks());
   }
 
   /** Returns the topology of a new site, which is the same for any order of {@code nodes}. */
@@ -74,179 +79,110 @@ public final class PlacementPlanner {
         .sorted(Comparator.comparing(NodeAddress::name))
         .map(SiteTopology::toTopologyNode)
         .forEach(empty::addNodes);
-    PlacementPlanner planner = new PlacementPlanner(empty.build(), _ -> true, _ -> false);
+    PlacementPlanner planner =
+        new PlacementPlanner(
+            new Input(empty.build(), Optional.empty(), DiskSpace.UNLIMITED, List.of(), List.of()));
     planner.addShards(shardCount);
-    planner.plan.getShardsBuilder(SiteCluster.METADATA_SHARD_ID).setCreating(false);
-    return planner.plan.build();
+    planner.topology.getShardsBuilder(SiteCluster.METADATA_SHARD_ID).setCreating(false);
+    return planner.topology.build();
   }
 
-  /** Returns {@code topology} with the next steps towards a balanced site, if there are any. */
-  static Topology planNextSteps(
-      Topology topology,
-      Optional<ProjectLoads> loads,
-      Predicate<String> isReachable,
-      Predicate<String> isLost) {
-    PlacementPlanner planner = new PlacementPlanner(topology, isReachable, isLost);
-    planner.plan.getShardsBuilderList().forEach(planner::restoreReplicaCount);
-    // Optional work waits while any node is down, which would otherwise skew it.
-    if (planner.destinations.equals(planner.stayingNodes)) {
-      planner.balanceSite(loads);
-    }
+  /** Returns the topology with the next steps towards a balanced site, if there are any. */
+  static Topology planNextSteps(Input input) {
+    PlacementPlanner planner = new PlacementPlanner(input);
+    planner.topology.getShardsBuilderList().forEach(planner.plan::ensureLeader);
+    planner.topology.getShardsBuilderList().forEach(planner::restoreReplicaCount);
+    input.loads().ifPresent(planner::balanceSite);
     planner.dropEmptiedNodes();
-    return planner.plan.build();
+    return planner.topology.build();
   }
 
-  /** Shards move before they split, because that relieves busy nodes sooner. */
-  private void balanceSite(Optional<ProjectLoads> loads) {
-    // A new shard has no load yet.
-    if (plan.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {
+  private void balanceSite(ProjectLoads loads) {
+    for (TopologyNode.Builder node : topology.getNodesBuilderList()) {
+      node.setLowOnSpace(!hasSpace(node.getName(), 0));
+    }
+    ShardBalancer balancer = new ShardBalancer(plan, loads);
+    balancer.relieveFullNodes();
+    // A node that is down, or a shard that has no load yet, would skew the optional work.
+    if (!plan.destinations().equals(stayingNodes)
+        || topology.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {
       return;
     }
-    if (plan.hasMove()) {
-      rebalanceShards();
-    } else if (loads.isPresent()) {
-      rebalanceShards();
-      splitOrAddShards(loads.get());
+    // Shards move before they split, because that relieves busy nodes sooner.
+    balancer.balanceLoads();
+    if (!topology.hasMove()) {
+      splitOrAddShards(loads);
     }
   }
 
   private void splitOrAddShards(ProjectLoads loads) {
     int usualCount =
         Math.clamp(
-            (long) stayingNodes.size() * plan.getShardsPerThreeNodes() / REPLICA_COUNT,
+            (long) stayingNodes.size() * topology.getShardsPerThreeNodes() / REPLICA_COUNT,
             1,
             UniqueIds.MAX_SHARD_COUNT - 1);
     Optional<ProjectMove.Builder> split =
-        stayingNodes.size() > REPLICA_COUNT && plan.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
-            ? ShardSplitter.planSplit(loads, plan.getShardsCount() - 1, usualCount)
+        stayingNodes.size() > REPLICA_COUNT && topology.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
+            ? ShardSplitter.planSplit(loads, topology.getShardsCount() - 1, usualCount)
             : Optional.empty();
     if (split.isEmpty()) {
       addShards(usualCount);
       return;
     }
-    ShardPlacement source = plan.getShards(split.get().getSource());
-    if (source.getTargetMembersCount() == 0) {
-      int target = plan.getShardsCount();
-      plan.setMove(split.get().setTarget(target))
-          .addShards(
-              ShardPlacement.newBuilder()
-                  .setId(target)
-                  .setCreating(true)
-                  .addAllMembers(source.getMembersList()));
+    ShardPlacement source = topology.getShards(split.get().getSource());
+    long copiedBytes =
+        loads.sumProjects(source.getId(), split.get().getProjectIdsList()).storedBytes();
+    if (source.getTargetMembersCount() == 0
+        && source.getMembersList().stream().allMatch(node -> hasSpace(node, copiedBytes))) {
+      topology.setMove(split.get().setTarget(topology.getShardsCount()));
+      plan.addShard(source.getMembersList());
     }
   }
 
+  private boolean hasSpace(String node, long addedBytes) {
+    return plan.disks().hasSpace(topology, node, addedBytes, DiskSpace.MIN_FREE_FRACTION);
+  }
+
   private void addShards(int projectShardCount) {
-    while (plan.getShardsCount() <= projectShardCount) {
-      plan.addShards(
-          ShardPlacement.newBuilder()
-              .setId(plan.getShardsCount())
-              .setCreating(true)
-              .addAllMembers(fillMembers(List.of())));
-      countReplicas();
+    while (topology.getShardsCount() <= projectShardCount) {
+      List<String> members = plan.fillMembers(topology.getShardsCount(), List.of());
+      if (members.size() < Math.clamp(stayingNodes.size(), 1, REPLICA_COUNT)) {
+        return;
+      }
+      plan.addShard(members);
     }
   }
 
   private void restoreReplicaCount(ShardPlacement.Builder shard) {
     List<String> desired = Placements.listDesiredMembers(shard);
-    List<String> filled = fillMembers(desired.stream().filter(stayingNodes::contains).toList());
+    List<String> filled =
+        plan.fillMembers(shard.getId(), desired.stream().filter(stayingNodes::contains).toList());
     if (!Collections.disjoint(desired, lostNodes) && !canRebuild(shard, filled)) {
       return;
     }
-    // A leaving member stays until its successor is reachable.
+    // A leaving member stays until a successor is reachable and has space.
     if (!filled.equals(desired) && filled.size() >= Math.min(desired.size(), stayingNodes.size())) {
-      startMove(shard, filled);
+      plan.setMembers(shard, filled);
     }
   }
 
   private boolean canRebuild(ShardPlacementOrBuilder shard, List<String> members) {
     return Quorums.isMajority(shard.getMembersList(), node -> !lostNodes.contains(node))
-        && members.stream()
-            .filter(node -> !Placements.listDesiredMembers(shard).contains(node))
-            .allMatch(node -> incomingCounts.count(node) < MAX_INCOMING_MOVES);
-  }
-
-  private void rebalanceShards() {
-    plan.getShardsBuilderList().stream()
-        .skip(1)
-        .filter(shard ->
-            shard.getId() != plan.getMove().getSource()
-                && shard.getId() != plan.getMove().getTarget())
-        .sorted(Comparator.comparing(ShardWeights::getWeight, Comparator.reverseOrder()))
-        .forEach(this::rebalanceShard);
-  }
-
-  /** Ignores lighter shards, which later fill the gaps that the heavier ones leave. */
-  private void rebalanceShard(ShardPlacement.Builder shard) {
-    int weight = ShardWeights.getWeight(shard);
-    Multiset<String> loads = HashMultiset.create();
-    for (ShardPlacementOrBuilder other : plan.getShardsOrBuilderList()) {
-      int otherWeight = ShardWeights.getWeight(other);
-      if (otherWeight >= weight) {
-        Placements.listDesiredMembers(other).forEach(node -> loads.add(node, otherWeight));
-      }
-    }
-    Comparator<String> byLoad = Comparator.comparingInt(loads::count);
-    List<String> members = new ArrayList<>(shard.getMembersList());
-    String source = Collections.max(members, byLoad);
-    Optional<String> destination =
-        destinations.stream()
-            .filter(node -> !members.contains(node))
-            .min(byLoad)
-            .filter(node -> loads.count(source) > loads.count(node) + weight)
-            .filter(node -> incomingCounts.count(node) < MAX_INCOMING_MOVES);
-    if (shard.getTargetMembersCount() == 0 && destination.isPresent()) {
-      members.set(members.indexOf(source), destination.get());
-      startMove(shard, members);
-    }
-  }
-
-  private void startMove(ShardPlacement.Builder shard, List<String> members) {
-    if (shard.getCreating()) {
-      shard.clearMembers().addAllMembers(members);
-    } else {
-      shard.clearTargetMembers().addAllTargetMembers(members);
-    }
-    countReplicas();
+        && plan.canReceive(shard, members, 0);
   }
 
   private void dropEmptiedNodes() {
     Set<String> holders = new HashSet<>();
-    plan.getShardsList().forEach(shard -> holders.addAll(Placements.listHolders(shard)));
+    topology.getShardsList().forEach(shard -> holders.addAll(Placements.listHolders(shard)));
     List<TopologyNode> remaining =
-        plan.getNodesList().stream()
+        topology.getNodesList().stream()
             .filter(node -> !node.getLeaving() || holders.contains(node.getName()))
             .toList();
-    plan.addAllRemovedNodes(
-        plan.getNodesList().stream()
+    topology.addAllRemovedNodes(
+        topology.getNodesList().stream()
             .filter(node -> !remaining.contains(node))
             .map(TopologyNode::getName)
             .toList());
-    plan.clearNodes().addAllNodes(remaining);
-  }
-
-  private List<String> fillMembers(List<String> kept) {
-    List<String> members = new ArrayList<>(kept);
-    for (int count = kept.size(); count < REPLICA_COUNT; count++) {
-      findLeastLoadedNode(members).ifPresent(members::add);
-    }
-    return members;
-  }
-
-  private Optional<String> findLeastLoadedNode(List<String> excluded) {
-    return destinations.stream()
-        .filter(node -> !excluded.contains(node))
-        .min(Comparator.comparingInt(replicaCounts::count));
-  }
-
-  private void countReplicas() {
-    replicaCounts.clear();
-    incomingCounts.clear();
-    for (ShardPlacement shard : Iterables.skip(plan.getShardsList(), 1)) {
-      replicaCounts.addAll(Placements.listDesiredMembers(shard));
-      shard.getTargetMembersList().stream()
-          .filter(node -> !shard.getMembersList().contains(node))
-          .forEach(incomingCounts::add);
-    }
+    topology.clearNodes().addAllNodes(remaining);
   }
 }

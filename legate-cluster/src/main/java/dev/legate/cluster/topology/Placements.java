@@ -1,26 +1,19 @@
 package dev.legate.cluster.topology;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Questions about a {@link Topology}. */
 public final class Placements {
-  private static final LoadingCache<Topology, List<String>> PREFERRED_LEADERS =
-      Caffeine.newBuilder()
-          .maximumSize(4)
-          .executor(Runnable::run)
-          .build(LeaderPlanner::planLeaders);
-
   private Placements() {}
 
   /** Returns the nodes that keep a replica: the members, and those that are about to become one. */
@@ -40,12 +33,27 @@ public final class Placements {
     return topology.getNodesList().stream().filter(node -> node.getName().equals(name)).findAny();
   }
 
-  /** Returns the IDs of the shards to which a project can be assigned. */
+  /** Returns the IDs of the shards that can hold projects. */
   public static List<Integer> listProjectShards(Topology topology) {
     return topology.getShardsList().stream()
         .filter(shard -> shard.getId() != SiteCluster.METADATA_SHARD_ID && !shard.getCreating())
         .map(ShardPlacement::getId)
         .toList();
+  }
+
+  /** Returns the shards for new projects: those whose nodes all have space, if there are any. */
+  static List<Integer> listAssignableShards(Topology topology) {
+    Set<String> fullNodes =
+        topology.getNodesList().stream()
+            .filter(TopologyNode::getLowOnSpace)
+            .map(TopologyNode::getName)
+            .collect(Collectors.toSet());
+    List<Integer> shardIds = listProjectShards(topology);
+    List<Integer> preferred =
+        shardIds.stream()
+            .filter(id -> Collections.disjoint(listHolders(topology.getShards(id)), fullNodes))
+            .toList();
+    return preferred.isEmpty() ? shardIds : preferred;
   }
 
   /** Returns the other shards to which a project of {@code shardId} can move now. */
@@ -59,21 +67,22 @@ public final class Placements {
         .toList();
   }
 
-  /**
-   * Returns the fraction of its preferred leader's project shards that precede this one in weight.
-   */
-  public static double computeWeightRank(Topology topology, int shardId) {
-    List<String> leaders = PREFERRED_LEADERS.get(topology);
+  /** Returns the fraction of its preferred leader's project shards that precede this one. */
+  public static double computeLeaderRank(Topology topology, int shardId) {
+    Optional<String> leader = findPreferredLeader(topology, shardId);
     List<Integer> shardIds =
         listProjectShards(topology).stream()
-            .filter(id -> leaders.get(id).equals(leaders.get(shardId)))
-            .sorted(Comparator.comparingInt(id -> ShardWeights.getWeight(topology.getShards(id))))
+            .filter(id -> findPreferredLeader(topology, id).equals(leader))
             .toList();
     return shardIds.contains(shardId) ? (double) shardIds.indexOf(shardId) / shardIds.size() : 0;
   }
 
   /** Returns the member that leads the shard when work is spread evenly. */
   public static Optional<String> findPreferredLeader(Topology topology, int shardId) {
-    return PREFERRED_LEADERS.get(topology).stream().skip(shardId).findFirst();
+    return topology.getShardsList().stream()
+        .skip(shardId)
+        .findFirst()
+        .map(ShardPlacement::getPreferredLeader)
+        .filter(node -> !node.isEmpty());
   }
 }

@@ -91,7 +91,7 @@ public final class ProjectDirectory {
   /** Assigns those of {@code projectIds} that have no shard. A conflict leaves some without. */
   void assignAll(LongStream projectIds) {
     List<Integer> candidates =
-        new ArrayList<>(Placements.listProjectShards(SiteTopology.read(localCatalog)));
+        new ArrayList<>(Placements.listAssignableShards(SiteTopology.read(localCatalog)));
     List<String> keys =
         projectIds
             .mapToObj(id -> KEY_PREFIX + id)
@@ -122,7 +122,8 @@ public final class ProjectDirectory {
   }
 
   private Assignment assignShard(String key) {
-    List<Integer> candidates = Placements.listProjectShards(SiteTopology.read(cluster.catalog()));
+    List<Integer> candidates =
+        Placements.listAssignableShards(SiteTopology.read(cluster.catalog()));
     if (candidates.isEmpty()) {
       throw new RefusedException(Refusal.Code.UNAVAILABLE, "the site is still creating its shards");
     }

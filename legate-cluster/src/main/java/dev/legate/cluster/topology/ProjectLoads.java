@@ -1,7 +1,6 @@
 package dev.legate.cluster.topology;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -10,61 +9,78 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/**
- * The load of each project: its share of the site's bytes plus its share of the site's requests.
- */
+/** The bytes and the recent requests of each project and shard. */
 final class ProjectLoads {
+  /** The requests of a site that has had fewer than this are mostly chance, and count less. */
+  static final double MIN_REQUEST_COUNT = 10_000;
+
   /** Stands for a project's rows, and makes empty projects count. */
   private static final long BASE_BYTES = 1 << 20;
 
-  /** The requests of a site that has had fewer than this count proportionally less. */
-  private static final double MIN_REQUEST_COUNT = 10_000;
+  /** The totals of {@code projectCount} projects. */
+  record Usage(long storedBytes, int projectCount, double requestCount) {
+    static final Usage NONE = new Usage(0, 0, 0);
 
-  private final Table<Integer, Long, Double> loads = TreeBasedTable.create();
-  private final Map<Integer, Double> shardLoads;
+    Usage add(Usage other) {
+      return new Usage(
+          storedBytes + other.storedBytes,
+          projectCount + other.projectCount,
+          requestCount + other.requestCount);
+    }
+
+    long getWeightedBytes() {
+      return storedBytes + BASE_BYTES * projectCount;
+    }
+  }
+
+  private final Table<Integer, Long, Usage> projects = TreeBasedTable.create();
+  private final Map<Integer, Usage> shards;
+  private final Usage total;
 
   /**
-   * Computes the loads.
+   * Computes the totals.
    *
    * @param sizes in bytes, by shard ID and project ID
    * @param requestCounts by project ID
    */
-  ProjectLoads(Table<Integer, Long, Long> sizes, Map<Long, Double> requestCounts) {
-    double totalBytes = sum(sizes.values()) + (double) BASE_BYTES * sizes.size();
-    double totalRequests = Math.max(MIN_REQUEST_COUNT, sum(requestCounts.values()));
-    for (Table.Cell<Integer, Long, Long> size : sizes.cellSet()) {
-      loads.put(
-          size.getRowKey(),
-          size.getColumnKey(),
-          (requireNonNull(size.getValue()) + BASE_BYTES) / totalBytes
-              + requestCounts.getOrDefault(size.getColumnKey(), 0.0) / totalRequests);
-    }
-    shardLoads = Maps.toMap(loads.rowKeySet(), shardId -> sum(loads.row(shardId).values()));
+  ProjectLoads(Map<Integer, Map<Long, Long>> sizes, Map<Long, Double> requestCounts) {
+    sizes.forEach((shardId, projectSizes) ->
+        projectSizes.forEach((id, size) ->
+            projects.put(shardId, id, new Usage(size, 1, requestCounts.getOrDefault(id, 0.0)))));
+    shards = Maps.toMap(projects.rowKeySet(), shardId -> sumUsages(projects.row(shardId).values()));
+    total = sumUsages(shards.values());
   }
 
-  int countProjects() {
-    return loads.size();
+  Usage getTotal() {
+    return total;
   }
 
-  double getTotalLoad() {
-    return sum(shardLoads.values());
+  Usage getShard(int shardId) {
+    return shards.getOrDefault(shardId, Usage.NONE);
   }
 
-  double getShardLoad(int shardId) {
-    return shardLoads.getOrDefault(shardId, 0.0);
+  Map<Long, Usage> getProjects(int shardId) {
+    return projects.row(shardId);
   }
 
-  Map<Long, Double> getProjectLoads(int shardId) {
-    return loads.row(shardId);
+  Usage sumProjects(int shardId, List<Long> projectIds) {
+    return sumUsages(
+        Lists.transform(projectIds, id -> getProjects(shardId).getOrDefault(id, Usage.NONE)));
+  }
+
+  /** Returns the share of the site's bytes plus the share of its requests. */
+  double computeLoad(Usage usage) {
+    return (double) usage.getWeightedBytes() / Math.max(1, total.getWeightedBytes())
+        + usage.requestCount() / Math.max(MIN_REQUEST_COUNT, total.requestCount());
   }
 
   List<Integer> listShardsByDescendingLoad() {
-    return loads.rowKeySet().stream()
-        .sorted(Comparator.comparingDouble(this::getShardLoad).reversed())
+    return shards.keySet().stream()
+        .sorted(Comparator.comparingDouble(id -> -computeLoad(getShard(id))))
         .toList();
   }
 
-  private static double sum(Collection<? extends Number> values) {
-    return values.stream().mapToDouble(Number::doubleValue).sum();
+  private static Usage sumUsages(Collection<Usage> usages) {
+    return usages.stream().reduce(Usage.NONE, Usage::add);
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.cluster.topology;
 
+import com.google.common.collect.Maps;
 import dev.legate.cluster.proto.ProjectMove;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,17 +30,19 @@ final class ShardSplitter {
     boolean growing = shardCount < usualCount;
     if (!growing
         && (shardCount >= MAX_SHARD_FACTOR * usualCount
-            || loads.countProjects() < MIN_PROJECTS_PER_SHARD * usualCount)) {
+            || loads.getTotal().projectCount() < MIN_PROJECTS_PER_SHARD * usualCount)) {
       return Optional.empty();
     }
-    double averageLoad = loads.getTotalLoad() / usualCount;
+    double averageLoad = loads.computeLoad(loads.getTotal()) / usualCount;
     for (int shardId : loads.listShardsByDescendingLoad()) {
-      double shardLoad = loads.getShardLoad(shardId);
+      double shardLoad = loads.computeLoad(loads.getShard(shardId));
       if (shardLoad <= averageLoad * (growing ? 1 : OVERLOAD_FACTOR)) {
         break;
       }
       List<Map.Entry<Long, Double>> leaving =
-          selectProjects(loads.getProjectLoads(shardId), Math.min(averageLoad, shardLoad / 2));
+          selectProjects(
+              Maps.transformValues(loads.getProjects(shardId), loads::computeLoad),
+              Math.min(averageLoad, shardLoad / 2));
       if (leaving.size() >= MIN_PROJECTS_PER_SHARD
           || leaving.stream().mapToDouble(Map.Entry::getValue).sum() >= averageLoad / 4) {
         return Optional.of(

@@ -1,9 +1,14 @@
 package dev.legate.cluster.topology;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.Quorums;
@@ -12,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +35,12 @@ public final class TopologyController {
   private final ConsensusNode consensus;
   private final IntFunction<GroupClient> clients;
   private final Optional<Topology> foundingTopology;
+
+  /** The input rarely changes between rounds, and a plan compares every replica with every node. */
+  private final LoadingCache<PlacementPlanner.Input, Topology> plans =
+      CacheBuilder.newBuilder()
+          .maximumSize(2)
+          .build(CacheLoader.from(PlacementPlanner::planNextSteps));
 
   public TopologyController(
       SiteCluster cluster,
@@ -51,17 +63,11 @@ public final class TopologyController {
       return;
     }
     Topology current = topology.get();
-    Optional<ProjectLoads> loads = loadCollector.findLoads(current);
     Topology updated =
-        current.getShardsCount() == 0
-            ? foundingTopology.orElse(current)
-            : updateWeights(recordProgress(current));
+        current.getShardsCount() == 0 ? foundingTopology.orElse(current) : recordProgress(current);
     // Nodes are probed only when there is something to plan.
-    if (updated.equals(current)
-        && !PlacementPlanner.planNextSteps(current, loads, _ -> true, consensus::isLost)
-            .equals(current)) {
-      updated =
-          PlacementPlanner.planNextSteps(current, loads, this::isReachable, consensus::isLost);
+    if (updated.equals(current) && !planNextSteps(current, _ -> true).equals(current)) {
+      updated = planNextSteps(current, this::isReachable);
     }
     if (!updated.equals(current)
         && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {
@@ -71,11 +77,15 @@ public final class TopologyController {
     }
   }
 
-  private Topology updateWeights(Topology current) {
-    return loadCollector
-        .findLoads(current)
-        .map(loads -> ShardWeights.updateWeights(current, loads))
-        .orElse(current);
+  private Topology planNextSteps(Topology current, Predicate<String> isReachable) {
+    List<String> nodes = Lists.transform(current.getNodesList(), TopologyNode::getName);
+    return plans.getUnchecked(
+        new PlacementPlanner.Input(
+            current,
+            loadCollector.findLoads(current),
+            loadCollector.getDiskSpace(),
+            nodes.stream().filter(isReachable.negate()).toList(),
+            nodes.stream().filter(consensus::isLost).toList()));
   }
 
   private Topology recordProgress(Topology current) {
@@ -111,7 +121,11 @@ public final class TopologyController {
           shard.getMembersList(),
           shard.getTargetMembersList());
     } else if (!shard.getCreating()) {
-      logger.info("Shard {} is on {}", shard.getId(), shard.getMembersList());
+      logger.info(
+          "Shard {} is on {}, and prefers the leader {}",
+          shard.getId(),
+          shard.getMembersList(),
+          shard.getPreferredLeader());
     }
   }
 }

@@ -2,70 +2,166 @@ package dev.legate.cluster.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Table;
-import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
-  private final Table<Integer, Long, Long> sizes = HashBasedTable.create();
-  private final Map<Long, Double> requestCounts = new HashMap<>();
+  private static final long GIB = 1L << 30;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void addedNodesTakeOverExistingProjects(boolean settlesAfterEachNode) {
-    Topology topology = planSite(3);
-    addProjects(6, 1200);
-    for (int index = 3; index < 12; index++) {
-      topology =
-          topology.toBuilder().addNodes(SiteTopology.toTopologyNode(createAddress(index))).build();
-      topology = settlesAfterEachNode ? runToCompletion(topology) : topology;
+    PlannedSite site = new PlannedSite(3);
+    site.addProjects(6, 1200, 0);
+    while (site.listNodes().size() < 12) {
+      site.addNode();
+      if (settlesAfterEachNode) {
+        site.runToCompletion();
+      }
     }
 
-    topology = runToCompletion(topology);
+    site.runToCompletion();
 
-    assertThat(sizes.rowKeySet()).hasSize(24);
-    assertThat(countReplicas(topology, 24)).hasSize(12).allMatch(count -> count >= 5 && count <= 7);
-    assertThat(countLeaders(topology, 24)).hasSize(12).allMatch(count -> count <= 3);
+    assertThat(site.sizes.rowKeySet()).hasSize(24);
+    assertThat(countReplicas(site)).hasSize(12).allMatch(count -> count >= 5 && count <= 7);
+    assertThat(countLeaders(site)).hasSize(12).allMatch(count -> count <= 3);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void busyOrLargeProjectLosesItsNeighbors(boolean busy) {
-    addProjects(12, 240);
+    PlannedSite site = new PlannedSite(6);
+    site.addProjects(12, 240, 0);
     if (busy) {
-      requestCounts.put(12L, 1e6);
+      site.requestCounts.put(12L, 1e6);
     } else {
-      sizes.put(1, 12L, 1L << 30);
+      site.sizes.put(1, 12L, GIB);
     }
 
-    Topology topology = runToCompletion(planSite(6));
+    site.runToCompletion();
 
-    assertThat(sizes.row(1)).containsOnlyKeys(12L);
-    assertThat(topology.getShardsCount()).isEqualTo(14);
+    assertThat(site.sizes.row(1)).containsOnlyKeys(12L);
+    assertThat(site.listShards()).hasSize(13);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 7, 12, 29})
   void newSiteIsBalancedAndItsFirstProjectsMoveNothing(int nodeCount) {
-    Topology topology = runToCompletion(planSite(nodeCount));
-    addProjects(2, 3);
+    PlannedSite site = new PlannedSite(nodeCount);
+    site.addProjects(2, 3, 0);
+    site.requestCounts.put(1L, 200.0);
 
-    assertThat(runToCompletion(topology)).isEqualTo(topology);
-    assertThat(countReplicas(topology, 2 * nodeCount)).containsOnly(6);
-    assertThat(countLeaders(topology, 2 * nodeCount)).containsOnly(2);
+    assertThat(site.planNextSteps()).isEqualTo(site.topology);
+    assertThat(countReplicas(site)).containsOnly(6);
+    assertThat(countLeaders(site)).containsOnly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void importMovesFewBytesAndFillsNoDisk(long seed) {
+    PlannedSite site = new PlannedSite(17);
+    site.listNodes().forEach(node -> site.capacities.put(node, 22 * GIB));
+    Random random = new Random(seed);
+    int projectCount = 13_000;
+    for (int index = 0; index < projectCount; index++) {
+      double share =
+          Math.pow((index + 1.0) / projectCount, 0.4) - Math.pow(1.0 * index / projectCount, 0.4);
+      List<Integer> shardIds = Placements.listAssignableShards(site.topology);
+      site.sizes.put(
+          shardIds.get(random.nextInt(shardIds.size())), index + 1L, (long) (share * 80 * GIB));
+      site.requestCounts.put(index + 1L, 2 + share * 5000);
+      if (index % (1 + index / 20) == 0) {
+        site.runToCompletion();
+      }
+    }
+    site.runToCompletion();
+
+    assertThat(site.movedBytes).isLessThan(80 * GIB);
+    assertThat(site.listNodes()).allMatch(node -> site.getUsedBytes(node) < 18 * GIB);
+  }
+
+  @Test
+  void leaderOfBusiestProjectHasNoOtherProjectsInGrownSite() {
+    PlannedSite site = new PlannedSite(3);
+    site.addProjects(6, 2000, 0);
+    LongStream.rangeClosed(1, 2000).forEach(id -> site.requestCounts.put(id, 1e5 / id));
+    while (site.listNodes().size() < 30) {
+      site.addNode();
+    }
+
+    site.runToCompletion();
+
+    int shardId = Iterables.getOnlyElement(site.sizes.column(1L).keySet());
+    String leader = site.topology.getShards(shardId).getPreferredLeader();
+    assertThat(site.listShards())
+        .filteredOn(shard -> shard.getMembersList().contains(leader))
+        .filteredOn(shard -> site.sizes.containsRow(shard.getId()))
+        .hasSize(1);
+  }
+
+  @Test
+  void shardsLeaveFullDiskAndDoNotReturn() {
+    PlannedSite site = new PlannedSite(5);
+    site.addProjects(10, 100, GIB);
+    site.capacities.put("node-0", 45 * GIB);
+
+    Topology plan = site.planNextSteps();
+    site.runToCompletion();
+
+    assertThat(Placements.listAssignableShards(plan))
+        .hasSize(4)
+        .noneMatch(id -> plan.getShards(id).getMembersList().contains("node-0"));
+    assertThat(site.getUsedBytes("node-0")).isEqualTo(40 * GIB);
+    assertThat(site.movedBytes).isEqualTo(20 * GIB);
+    assertThat(Placements.listAssignableShards(site.topology)).hasSize(10);
+  }
+
+  @Test
+  void fullSiteMovesNothingAndStillAssignsProjects() {
+    PlannedSite site = new PlannedSite(5);
+    site.addProjects(10, 100, GIB);
+    site.listNodes().forEach(node -> site.capacities.put(node, 62 * GIB));
+
+    site.runToCompletion();
+
+    assertThat(site.movedBytes).isZero();
+    assertThat(Placements.listAssignableShards(site.topology)).hasSize(10);
+  }
+
+  @Test
+  void addedNodeGetsOnlyWhatItsDiskHolds() {
+    PlannedSite site = new PlannedSite(5);
+    site.addProjects(10, 100, GIB);
+    site.addNode();
+    site.capacities.put("node-5", 30 * GIB);
+
+    site.runToCompletion();
+
+    assertThat(site.getUsedBytes("node-5")).isBetween(10 * GIB, 24 * GIB);
+  }
+
+  @Test
+  void rebuildsOnlyOnNodesWithSpace() {
+    PlannedSite site = new PlannedSite(6);
+    site.addProjects(12, 120, GIB);
+    site.listNodes().subList(0, 5).forEach(node -> site.capacities.put(node, 69 * GIB));
+    site.lostNodes = List.of("node-0");
+
+    site.runToCompletion();
+
+    assertThat(site.getUsedBytes("node-0")).isZero();
+    assertThat(site.getUsedBytes("node-5")).isEqualTo(120 * GIB);
   }
 
   @Test
@@ -79,8 +175,7 @@ class PlacementPlannerTest {
             countOccurrences(
                 shards.stream()
                     .filter(shard -> shard.getId() > 0)
-                    .map(shard -> shard.getTargetMembers(2))
-                    .toList()))
+                    .map(shard -> shard.getTargetMembers(2))))
         .containsExactly(2, 2, 2);
   }
 
@@ -92,77 +187,45 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void ranksShardsOfOneLeaderFromLightestToHeaviest() {
-    Topology.Builder topology = runToCompletion(planSite(1, 2)).toBuilder();
-    topology.getShardsBuilder(1).setWeight(4);
-    topology.getShardsBuilder(2).setWeight(1);
+  void assignsLeadersToTopologyOfFormat3() {
+    PlannedSite site = new PlannedSite(3);
+    Topology.Builder stored = site.topology.toBuilder();
+    stored.getShardsBuilderList().forEach(ShardPlacement.Builder::clearPreferredLeader);
+    site.topology = stored.build();
 
-    assertThat(
-            IntStream.of(0, 1, 2)
-                .mapToDouble(id -> Placements.computeWeightRank(topology.build(), id)))
-        .containsExactly(0.0, 0.5, 0.0);
+    site.runToCompletion();
+
+    assertThat(countLeaders(site)).containsExactly(2, 2, 2);
   }
 
-  private List<ShardPlacement> listRebuildingShards(int nodeCount, String... lostNodes) {
-    Predicate<String> isLost = List.of(lostNodes)::contains;
-    Topology topology = runToCompletion(planSite(nodeCount, 20));
-    return PlacementPlanner.planNextSteps(topology, Optional.empty(), isLost.negate(), isLost)
-        .getShardsList()
-        .stream()
+  @Test
+  void ranksProjectShardsOfOneLeader() {
+    Topology topology = new PlannedSite(1, 2).topology;
+
+    assertThat(IntStream.of(0, 1, 2).mapToDouble(id -> Placements.computeLeaderRank(topology, id)))
+        .containsExactly(0.0, 0.0, 0.5);
+  }
+
+  private static List<ShardPlacement> listRebuildingShards(int nodeCount, String... lostNodes) {
+    PlannedSite site = new PlannedSite(nodeCount, 20);
+    site.lostNodes = List.of(lostNodes);
+    return site.planNextSteps().getShardsList().stream()
         .filter(shard -> shard.getTargetMembersCount() > 0)
         .toList();
   }
 
-  private void addProjects(int shardCount, int projectCount) {
-    IntStream.rangeClosed(1, projectCount)
-        .forEach(id -> sizes.put(id % shardCount + 1, (long) id, 0L));
-  }
-
-  private Topology runToCompletion(Topology topology) {
-    ProjectLoads loads = new ProjectLoads(sizes, requestCounts);
-    Topology.Builder next =
-        PlacementPlanner.planNextSteps(
-            ShardWeights.updateWeights(topology, loads), Optional.of(loads), _ -> true, _ -> false)
-            .toBuilder();
-    for (long id : next.getMove().getProjectIdsList()) {
-      sizes.put(next.getMove().getTarget(), id, sizes.remove(next.getMove().getSource(), id));
-    }
-    next.clearMove();
-    for (ShardPlacement.Builder shard : next.getShardsBuilderList()) {
-      List<String> members = List.copyOf(Placements.listDesiredMembers(shard));
-      shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(members);
-    }
-    return next.build().equals(topology) ? topology : runToCompletion(next.build());
-  }
-
-  /** Returns how many of the shards from 1 to {@code lastShardId} each of their holders has. */
-  private static List<Integer> countReplicas(Topology topology, int lastShardId) {
+  private static List<Integer> countReplicas(PlannedSite site) {
     return countOccurrences(
-        topology.getShardsList().subList(1, lastShardId + 1).stream()
-            .flatMap(shard -> shard.getMembersList().stream())
-            .toList());
+        site.listShards().stream().flatMap(shard -> shard.getMembersList().stream()));
   }
 
-  private static List<Integer> countLeaders(Topology topology, int lastShardId) {
-    return countOccurrences(LeaderPlanner.planLeaders(topology).subList(1, lastShardId + 1));
+  private static List<Integer> countLeaders(PlannedSite site) {
+    return countOccurrences(site.listShards().stream().map(ShardPlacement::getPreferredLeader));
   }
 
-  private static List<Integer> countOccurrences(List<String> nodes) {
-    return HashMultiset.create(nodes).entrySet().stream().map(Multiset.Entry::getCount).toList();
-  }
-
-  private static Topology planSite(int nodeCount) {
-    return planSite(nodeCount, 2 * nodeCount);
-  }
-
-  private static Topology planSite(int nodeCount, int shardCount) {
-    return PlacementPlanner.planSite(
-        "frankfurt",
-        IntStream.range(0, nodeCount).mapToObj(PlacementPlannerTest::createAddress).toList(),
-        shardCount);
-  }
-
-  private static NodeAddress createAddress(int index) {
-    return new NodeAddress("node-" + index, "127.0.0.1", 7400, 7401);
+  private static List<Integer> countOccurrences(Stream<String> nodes) {
+    return HashMultiset.create(nodes.toList()).entrySet().stream()
+        .map(Multiset.Entry::getCount)
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.legate.federation.admin;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
@@ -10,10 +11,13 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
@@ -32,9 +36,11 @@ import dev.legate.federation.proto.ProjectDigest;
 import dev.legate.federation.site.LocalSite;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -149,12 +155,16 @@ public final class DigestExchange {
 
   /** Returns this site's digests in the order of their project IDs. */
   private DigestList digestProjects(DigestRequest request) {
-    ListMultimap<Integer, ProjectDigest> digestsByShard = groupByShard(request);
+    Map<Integer, ShardLocation> shards = new HashMap<>();
+    ListMultimap<Integer, ProjectDigest> digestsByShard = ArrayListMultimap.create();
+    for (ProjectDigest digest : request.getDigestsList()) {
+      ShardLocation shard = cluster.locate(digest.getProjectId());
+      shards.put(shard.shardId(), shard);
+      digestsByShard.put(shard.shardId(), digest);
+    }
     List<DigestList> responses =
         queries.queryShards(
-            cluster.listShards().stream()
-                .filter(shard -> digestsByShard.containsKey(shard.shardId()))
-                .toList(),
+            shards.values(),
             shardIds -> {
               DigestRequest.Builder part = request.toBuilder().clearDigests();
               shardIds.forEach(shardId -> part.addAllDigests(digestsByShard.get(shardId)));
@@ -171,76 +181,80 @@ public final class DigestExchange {
 
   private DigestList digestHeldProjects(DigestRequest request) {
     DigestList.Builder response = DigestList.newBuilder();
-    Multimaps.asMap(groupByShard(request))
-        .forEach((shardId, peerDigests) -> {
-          if (!request.getPeer().isEmpty()) {
-            checkPeerDigests(shardId, request, peerDigests);
-          }
-          if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
-            grantNumbers(shardId, request, peerDigests);
-          }
-          try (ShardHandle shard = cluster.readShard(shardId)) {
-            for (ProjectDigest digest : peerDigests) {
-              response.addDigests(
-                  computeDigest(shard.requireProject(digest.getProjectId()), request));
-            }
-          }
-        });
+    if (!request.getPeer().isEmpty()) {
+      checkPeerDigests(request);
+    }
+    if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
+      grantNumbers(request);
+    }
+    readProjects(request, (_, view) -> response.addDigests(computeDigest(view, request)));
     return response.build();
   }
 
   /** Stops projects whose histories diverge, and requeues records that the peer has lost. */
-  private void checkPeerDigests(
-      int shardId, DigestRequest request, List<ProjectDigest> peerDigests) {
+  private void checkPeerDigests(DigestRequest request) {
     String peer = request.getPeer();
     boolean recovering = site.isRecovering();
     List<Command> commands = new ArrayList<>();
-    try (ShardHandle shard = cluster.readShard(shardId)) {
-      for (ProjectDigest digest : peerDigests) {
-        ProjectView view = shard.requireProject(digest.getProjectId());
-        Acknowledge acknowledge =
-            Acknowledge.newBuilder()
-                .setPeer(peer)
-                .setApplied(digest.getApplied())
-                .setRecovering(recovering)
-                .setRewind(
-                    request.getRewind()
-                        && !VersionVectors.covers(
-                            digest.getApplied(), view.log().getOutbox(peer).getAcknowledged()))
-                .build();
-        if ((acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent())
-            && !site.isDeleted(view.projectId())) {
-          commands.add(site.newCommand(view.projectId()).setAcknowledge(acknowledge).build());
-        }
-      }
-    }
+    readProjects(
+        request,
+        (digest, view) -> {
+          Acknowledge acknowledge =
+              Acknowledge.newBuilder()
+                  .setPeer(peer)
+                  .setApplied(digest.getApplied())
+                  .setRecovering(recovering)
+                  .setRewind(
+                      request.getRewind()
+                          && !VersionVectors.covers(
+                              digest.getApplied(), view.log().getOutbox(peer).getAcknowledged()))
+                  .build();
+          if ((acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent())
+              && !site.isDeleted(view.projectId())) {
+            commands.add(site.newCommand(view.projectId()).setAcknowledge(acknowledge).build());
+          }
+        });
     if (!commands.isEmpty()) {
       cluster.submitAll(commands);
     }
   }
 
   /** Lets a restored replica open reviews through a cut from the moment that it has recovered. */
-  private void grantNumbers(int shardId, DigestRequest request, List<ProjectDigest> peerDigests) {
+  private void grantNumbers(DigestRequest request) {
     // A recovering primary may still lack records of the replica that a third site holds.
     site.requireWritable();
     List<Command> commands = new ArrayList<>();
-    try (ShardHandle shard = cluster.readShard(shardId)) {
-      for (ProjectDigest digest : peerDigests) {
-        ProjectView view = shard.requireProject(digest.getProjectId());
-        if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
-          NumberReservations.planRestore(view, request.getPeer(), request.getNewIncarnation())
-              .ifPresent(reserve ->
-                  commands.add(
-                      site.newCommand(view.projectId()).setReserveNumbers(reserve).build()));
-        }
-      }
-    }
+    readProjects(
+        request,
+        (_, view) -> {
+          if (view.projectId() != CATALOG_ID && !site.isDeleted(view.projectId())) {
+            NumberReservations.planRestore(view, request.getPeer(), request.getNewIncarnation())
+                .ifPresent(reserve ->
+                    commands.add(
+                        site.newCommand(view.projectId()).setReserveNumbers(reserve).build()));
+          }
+        });
     site.evaluateAll(commands);
   }
 
-  private ListMultimap<Integer, ProjectDigest> groupByShard(DigestRequest request) {
-    return Multimaps.index(
-        request.getDigestsList(), digest -> cluster.locate(digest.getProjectId()).shardId());
+  /** Reads each shard once. A project that is moving is read separately, after its handover. */
+  private void readProjects(DigestRequest request, BiConsumer<ProjectDigest, ProjectView> action) {
+    ListMultimap<Integer, ProjectDigest> digestsByShard =
+        Multimaps.index(
+            request.getDigestsList(), digest -> cluster.locate(digest.getProjectId()).shardId());
+    for (int shardId : digestsByShard.keySet()) {
+      try (ShardHandle shard = cluster.readShard(shardId)) {
+        for (ProjectDigest digest : digestsByShard.get(shardId)) {
+          if (ProjectPlacements.isActive(shard.reader(), digest.getProjectId())) {
+            action.accept(digest, shard.project(digest.getProjectId()));
+          } else {
+            try (ProjectHandle project = cluster.read(digest.getProjectId())) {
+              action.accept(digest, project.view());
+            }
+          }
+        }
+      }
+    }
   }
 
   private static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {

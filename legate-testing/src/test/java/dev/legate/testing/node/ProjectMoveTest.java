@@ -2,6 +2,7 @@ package dev.legate.testing.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ContinuousPushes;
@@ -64,7 +65,12 @@ class ProjectMoveTest {
     try (ContinuousPushes pushes = new ContinuousPushes(cluster.nodes(), user, List.of(project))) {
       for (TestSite movingSite : cluster.sites()) {
         pushes.awaitProgress();
-        moveProject(movingSite, 1, 2, 1);
+        CompletableFuture<Void> moves =
+            CompletableFuture.runAsync(() -> moveProject(movingSite, 1, 2, 1));
+        while (!moves.isDone()) {
+          assertThat(verifyProject()).isIn("equal", "in_transit");
+        }
+        moves.join();
       }
       pushes.awaitProgress();
       pushes.close();
@@ -83,6 +89,15 @@ class ProjectMoveTest {
           .runCli(cluster.admin(), "project", "move", project.fullName(), "--shard=" + shardId)
           .requireSuccess();
     }
+  }
+
+  private String verifyProject() {
+    RestClient api = cluster.primary().api(cluster.admin());
+    long previousId = api.get(project.apiPath("")).path("id").asLong() - 1;
+    return api.post("/api/legate/v1/sites/bangalore/verify?after=" + previousId, null)
+        .path(0)
+        .path("result")
+        .asText();
   }
 
   private void assertReviewIsFound(TestNode node) {
