@@ -37,7 +37,7 @@ record Inventory(
       ProjectView view = snapshot.getProjectView(project.getProjectId());
       Set<ObjectId> tips =
           Stream.of(RefNames.BRANCH_PREFIX, RefNames.TAG_PREFIX)
-              .flatMap(prefix -> view.refs().list(prefix).stream())
+              .flatMap(view.refs()::stream)
               .map(ref -> ObjectId.fromString(ref.getObjectId()))
               .collect(Collectors.toSet());
       return new Inventory(

@@ -7,7 +7,6 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
-import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
@@ -21,7 +20,6 @@ import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +27,6 @@ import java.util.stream.Stream;
  * method reads in batches, as far as the stream is consumed.
  */
 public final class CatalogView {
-  private static final int BATCH_SIZE = 256;
-
   private final ProjectView view;
   private final Tables tables;
 
@@ -99,8 +95,7 @@ public final class CatalogView {
 
   /** Streams the accounts with an ID above {@code afterId}, in ID order. */
   public Stream<Account> streamAccounts(long afterId) {
-    return stream(
-        CatalogTables.ACCOUNTS, Key.of(afterId + 1), Key.EMPTY, account -> Key.of(account.getId()));
+    return tables.streamRange(CatalogTables.ACCOUNTS, Key.of(afterId + 1), Key.EMPTY);
   }
 
   public Optional<AccessToken> findToken(String hash) {
@@ -154,7 +149,7 @@ public final class CatalogView {
   }
 
   public Stream<Team> streamTeams() {
-    return stream(CatalogTables.TEAMS, Key.EMPTY, Key.EMPTY, team -> Key.of(team.getId()));
+    return tables.stream(CatalogTables.TEAMS, Key.EMPTY);
   }
 
   /** Finds a membership of a team, or of the organization itself if {@code teamId} is 0. */
@@ -176,14 +171,14 @@ public final class CatalogView {
     return tables.list(CatalogTables.MEMBERSHIPS_BY_USER, Key.of(userId).add(organizationId));
   }
 
+  Stream<Membership> streamTeamMemberships(long userId, long organizationId) {
+    Key prefix = Key.of(userId).add(organizationId);
+    return tables.streamRange(CatalogTables.MEMBERSHIPS_BY_USER, prefix.add(1), prefix);
+  }
+
   /** Streams the members of a team, or of the organization itself if {@code teamId} is 0. */
   public Stream<Membership> streamMembers(long organizationId, long teamId) {
-    Key prefix = Key.of(organizationId).add(teamId);
-    return stream(
-        CatalogTables.MEMBERSHIPS_BY_GROUP,
-        prefix,
-        prefix,
-        member -> prefix.add(member.getUserId()));
+    return tables.stream(CatalogTables.MEMBERSHIPS_BY_GROUP, Key.of(organizationId).add(teamId));
   }
 
   /** Finds a project by ID, even a deleted one. */
@@ -208,8 +203,7 @@ public final class CatalogView {
 
   /** Streams the projects with an ID above {@code afterId}, deleted ones too, in ID order. */
   public Stream<Project> streamProjectsById(long afterId) {
-    return stream(
-        CatalogTables.PROJECTS, Key.of(afterId + 1), Key.EMPTY, project -> Key.of(project.getId()));
+    return tables.streamRange(CatalogTables.PROJECTS, Key.of(afterId + 1), Key.EMPTY);
   }
 
   /** Returns the ID of the newest project, or 0. */
@@ -221,29 +215,24 @@ public final class CatalogView {
   }
 
   public Stream<Project> streamProjects() {
-    return streamByName(CatalogTables.PROJECTS_BY_NAME, Key.EMPTY);
+    return tables.stream(CatalogTables.PROJECTS_BY_NAME, Key.EMPTY);
   }
 
   public Stream<Project> streamProjects(String ownerLogin) {
-    return streamByName(CatalogTables.PROJECTS_BY_NAME, createNameKey(ownerLogin));
+    return tables.stream(CatalogTables.PROJECTS_BY_NAME, createNameKey(ownerLogin));
   }
 
   public Stream<Project> streamInternalProjects() {
-    return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, Key.EMPTY);
+    return tables.stream(CatalogTables.INTERNAL_PROJECTS_BY_NAME, Key.EMPTY);
   }
 
   public Stream<Project> streamInternalProjects(String ownerLogin) {
-    return streamByName(CatalogTables.INTERNAL_PROJECTS_BY_NAME, createNameKey(ownerLogin));
+    return tables.stream(CatalogTables.INTERNAL_PROJECTS_BY_NAME, createNameKey(ownerLogin));
   }
 
   /** Streams the projects in which a user or a team has a grant. */
   public Stream<Project> streamGrantedProjects(long granteeId) {
-    Key prefix = Key.of(granteeId);
-    return stream(
-        CatalogTables.PROJECTS_BY_GRANTEE,
-        prefix,
-        prefix,
-        project -> CatalogTables.createGrantedProjectKey(granteeId, project));
+    return tables.stream(CatalogTables.PROJECTS_BY_GRANTEE, Key.of(granteeId));
   }
 
   /** Returns the projects that are being archived or deleted. */
@@ -252,8 +241,7 @@ public final class CatalogView {
   }
 
   public Stream<Project> streamDeletedProjects() {
-    return stream(
-        CatalogTables.DELETED_PROJECTS, Key.EMPTY, Key.EMPTY, project -> Key.of(project.getId()));
+    return tables.stream(CatalogTables.DELETED_PROJECTS, Key.EMPTY);
   }
 
   public Grant.Role getGrantedRole(long projectId, long granteeId) {
@@ -267,8 +255,10 @@ public final class CatalogView {
     return tables.list(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId));
   }
 
-  public List<Grant> listGrantsTo(long granteeId) {
-    return tables.list(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId));
+  /** Streams the grants of a user or a team in the projects from {@code firstProjectId} on. */
+  public Stream<Grant> streamGrantsTo(long granteeId, long firstProjectId) {
+    Key prefix = Key.of(granteeId);
+    return tables.streamRange(CatalogTables.GRANTS_BY_GRANTEE, prefix.add(firstProjectId), prefix);
   }
 
   /** Returns what a user or a team has lost in catalog versions after {@code version}. */
@@ -284,24 +274,6 @@ public final class CatalogView {
 
   public List<Long> listActiveSiteAdminIds() {
     return tables.list(CatalogTables.ACTIVE_SITE_ADMIN_IDS, Key.EMPTY);
-  }
-
-  private Stream<Project> streamByName(Table<Project> table, Key prefix) {
-    return stream(table, prefix, prefix, CatalogTables::createProjectKey);
-  }
-
-  private <V> Stream<V> stream(Table<V> table, Key firstKey, Key prefix, Function<V, Key> toKey) {
-    Function<Key, List<V>> readBatch =
-        start -> tables.listRange(table, start, prefix, ScanOrder.ASCENDING, BATCH_SIZE);
-    return Stream.iterate(
-            readBatch.apply(firstKey),
-            batch -> !batch.isEmpty(),
-            // Appending the empty string gives the smallest greater key.
-            batch ->
-                batch.size() < BATCH_SIZE
-                    ? List.of()
-                    : readBatch.apply(toKey.apply(batch.getLast()).add("")))
-        .flatMap(List::stream);
   }
 
   private static <T> T requireFound(Optional<T> entity, String kind, Object name) {

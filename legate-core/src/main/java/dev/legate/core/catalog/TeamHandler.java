@@ -11,6 +11,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateTeam;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Evaluates the commands for teams and memberships. */
 final class TeamHandler {
@@ -45,13 +46,14 @@ final class TeamHandler {
     putTeam(team);
   }
 
+  /** The team goes last, so that repeating an interrupted deletion completes it. */
   void deleteTeam(long id) {
     Team team = catalog.requireTeam(id);
-    for (Grant grant : catalog.listGrantsTo(id)) {
-      transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
+    if (removeTeamMemberships(catalog.streamMembers(team.getOrganizationId(), id))
+        && transaction.removeInSteps(
+            catalog.streamGrantsTo(id, 0).map(TeamHandler::createRevocation))) {
+      transaction.remove(CatalogChange.newBuilder().setTeam(team));
     }
-    catalog.streamMembers(team.getOrganizationId(), id).forEach(this::removeMembership);
-    transaction.remove(CatalogChange.newBuilder().setTeam(team));
   }
 
   void putMembership(Membership membership) {
@@ -77,37 +79,54 @@ final class TeamHandler {
     }
   }
 
-  void deleteMembership(Membership membership) {
-    if (membership.getTeamId() == 0) {
-      catalog
-          .findMembership(membership.getUserId(), membership.getOrganizationId(), 0)
-          .ifPresent(this::removeDirectGrants);
+  void deleteMembership(Membership membership, long firstProjectId) {
+    long userId = membership.getUserId();
+    long organizationId = membership.getOrganizationId();
+    Optional<Membership> held =
+        catalog.findMembership(userId, organizationId, membership.getTeamId());
+    if (held.isEmpty()) {
+      return;
     }
-    catalog.listMemberships(membership.getUserId(), membership.getOrganizationId()).stream()
-        .filter(held -> membership.getTeamId() == 0 || held.getTeamId() == membership.getTeamId())
-        .forEach(this::removeMembership);
-  }
-
-  /** A former member would otherwise still administer every project that they created. */
-  private void removeDirectGrants(Membership membership) {
-    for (Grant grant : catalog.listGrantsTo(membership.getUserId())) {
-      if (catalog
-          .findProject(grant.getProjectId())
-          .filter(project -> project.getOwnerId() == membership.getOrganizationId())
-          .isPresent()) {
-        transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
-      }
+    requireRemainingOwner(held.get());
+    if (membership.getTeamId() != 0
+        || (removeTeamMemberships(catalog.streamTeamMemberships(userId, organizationId))
+            && removeDirectGrants(membership, firstProjectId))) {
+      transaction.remove(CatalogChange.newBuilder().setMembership(held.get()));
     }
   }
 
-  private void removeMembership(Membership membership) {
-    transaction.remove(CatalogChange.newBuilder().setMembership(membership));
-    requireRemainingOwner(membership);
+  private boolean removeTeamMemberships(Stream<Membership> memberships) {
+    return transaction.removeInSteps(
+        memberships.map(member -> CatalogChange.newBuilder().setMembership(member)));
+  }
+
+  /**
+   * Returns whether this was the last step. A former member would otherwise still administer every
+   * project that they created.
+   */
+  private boolean removeDirectGrants(Membership membership, long firstProjectId) {
+    Optional<Grant> next =
+        CatalogTransaction.runStep(
+            catalog.streamGrantsTo(membership.getUserId(), firstProjectId),
+            grant -> {
+              if (catalog.requireProject(grant.getProjectId()).getOwnerId()
+                  == membership.getOrganizationId()) {
+                transaction.remove(createRevocation(grant));
+              }
+            });
+    next.map(Grant::getProjectId).ifPresent(transaction::requestNextStep);
+    return next.isEmpty();
+  }
+
+  private static CatalogChange.Builder createRevocation(Grant grant) {
+    return CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole());
   }
 
   private void requireRemainingOwner(Membership replaced) {
     if (replaced.getAdmin()
-        && catalog.streamMembers(replaced.getOrganizationId(), 0).noneMatch(Membership::getAdmin)) {
+        && catalog
+            .streamMembers(replaced.getOrganizationId(), 0)
+            .noneMatch(member -> member.getAdmin() && member.getUserId() != replaced.getUserId())) {
       throw new RefusedException(Code.CONFLICT, "an organization needs at least one owner");
     }
   }

@@ -14,4 +14,10 @@ public interface KeyValueReader {
 
   /** Visits the entries in [{@code startKey}, {@code endKey}) until the visitor returns false. */
   void scan(byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor);
+
+  /** Like {@link #scan}, for a visitor that retains every value in memory. */
+  default void collect(
+      byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
+    scan(startKey, endKey, order, visitor);
+  }
 }

@@ -3,7 +3,6 @@ package dev.legate.core.kv;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Typed reads and writes of one project's tables, for the duration of one command. */
 public final class MutableTables extends Tables {
@@ -28,10 +27,8 @@ public final class MutableTables extends Tables {
   }
 
   @Override
-  public <V> void scanRange(
-      Table<V> table, Key firstKey, Key lastPrefix, ScanOrder order, Predicate<V> visitor) {
+  void trackRead(Table<?> table, Key firstKey, Key lastPrefix) {
     tracker.addRead(table, firstKey, lastPrefix);
-    super.scanRange(table, firstKey, lastPrefix, order, visitor);
   }
 
   @Override

@@ -6,11 +6,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Typed reads of one project's tables. Every shard key starts with the 8-byte project ID. */
 public class Tables {
+  private static final int BATCH_SIZE = 256;
+
   private final KeyValueReader reader;
   private final long projectId;
+
+  private static final class Range {
+    private byte[] startKey;
+    private final byte[] endKey;
+
+    Range(byte[] startKey, byte[] endKey) {
+      this.startKey = startKey;
+      this.endKey = endKey;
+    }
+
+    boolean hasKeys() {
+      return Arrays.compareUnsigned(startKey, endKey) < 0;
+    }
+  }
 
   public Tables(KeyValueReader reader, long projectId) {
     this.reader = reader;
@@ -46,13 +63,29 @@ public class Tables {
   }
 
   /** Visits the values from {@code firstKey} through the last key under {@code lastPrefix}. */
-  public <V> void scanRange(
+  public final <V> void scanRange(
       Table<V> table, Key firstKey, Key lastPrefix, ScanOrder order, Predicate<V> visitor) {
-    byte[] startKey = table.encodeKey(projectId, firstKey);
-    byte[] endKey = incrementPrefix(table.encodeKey(projectId, lastPrefix));
-    if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-      reader.scan(startKey, endKey, order, (_, value) -> visitor.test(table.decodeValue(value)));
-    }
+    openRange(table, firstKey, lastPrefix)
+        .ifPresent(range ->
+            reader.scan(
+                range.startKey,
+                range.endKey,
+                order,
+                (_, value) -> visitor.test(table.decodeValue(value))));
+  }
+
+  public final <V> Stream<V> stream(Table<V> table, Key prefix) {
+    return streamRange(table, prefix, prefix);
+  }
+
+  /** Streams the range that {@link #scanRange} visits, and holds one batch of it at a time. */
+  public final <V> Stream<V> streamRange(Table<V> table, Key firstKey, Key lastPrefix) {
+    return openRange(table, firstKey, lastPrefix)
+        .map(range ->
+            Stream.iterate(takeBatch(range), batch -> !batch.isEmpty(), _ -> takeBatch(range)))
+        .orElseGet(Stream::empty)
+        .flatMap(List::stream)
+        .map(table::decodeValue);
   }
 
   public final <V> void forEach(Table<V> table, Consumer<V> visitor) {
@@ -75,14 +108,52 @@ public class Tables {
       Table<V> table, Key firstKey, Key lastPrefix, ScanOrder order, int limit) {
     List<V> values = new ArrayList<>();
     if (limit > 0) {
-      scanRange(
-          table, firstKey, lastPrefix, order, value -> values.add(value) && values.size() < limit);
+      openRange(table, firstKey, lastPrefix)
+          .ifPresent(range ->
+              reader.collect(
+                  range.startKey,
+                  range.endKey,
+                  order,
+                  (_, value) -> values.add(table.decodeValue(value)) && values.size() < limit));
     }
     return values;
   }
 
   public final <V> Optional<V> findFirst(Table<V> table, Key prefix, ScanOrder order) {
     return listRange(table, prefix, prefix, order, 1).stream().findFirst();
+  }
+
+  /** Is called before each read of a range. */
+  void trackRead(Table<?> table, Key firstKey, Key lastPrefix) {}
+
+  private Optional<Range> openRange(Table<?> table, Key firstKey, Key lastPrefix) {
+    trackRead(table, firstKey, lastPrefix);
+    return Optional.of(
+            new Range(
+                table.encodeKey(projectId, firstKey),
+                incrementPrefix(table.encodeKey(projectId, lastPrefix))))
+        .filter(Range::hasKeys);
+  }
+
+  /** Returns the first values of {@code range}, and advances its start past them. */
+  private List<byte[]> takeBatch(Range range) {
+    List<byte[]> batch = new ArrayList<>();
+    if (range.hasKeys()) {
+      byte[] startKey = range.startKey;
+      range.startKey = range.endKey;
+      reader.collect(
+          startKey,
+          range.endKey,
+          ScanOrder.ASCENDING,
+          (key, value) -> {
+            if (batch.size() == BATCH_SIZE) {
+              range.startKey = key;
+              return false;
+            }
+            return batch.add(value);
+          });
+    }
+    return batch;
   }
 
   /** Returns the smallest key that is greater than all keys with {@code prefix}. */

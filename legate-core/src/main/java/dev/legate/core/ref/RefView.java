@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads a project's refs and their histories. */
 public final class RefView {
@@ -70,6 +71,11 @@ public final class RefView {
   /** Returns the refs that {@link #scan} visits. */
   public List<RefState> list(String prefix) {
     return tables.list(REFS, Key.ofPrefix(prefix));
+  }
+
+  /** Streams the refs that {@link #scan} visits. */
+  public Stream<RefState> stream(String prefix) {
+    return tables.stream(REFS, Key.ofPrefix(prefix));
   }
 
   /** Returns the first {@code limit} names that {@link #scan} visits and {@code filter} accepts. */

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads a project's reviews, comments and commit statuses. */
 public final class ReviewView {
@@ -137,9 +138,17 @@ public final class ReviewView {
                 "review #%d has no revision %d".formatted(review.getNumber(), revision)));
   }
 
-  /** Returns the events in {@link StampOrder#ASCENDING}. */
-  public List<ReviewEvent> listEvents(int number) {
-    return tables.list(ReviewTables.EVENTS, Key.of(number));
+  /** Returns the last {@code limit} events in {@link StampOrder#ASCENDING}. */
+  public List<ReviewEvent> listLatestEvents(int number, int limit) {
+    Key prefix = Key.of(number);
+    return tables
+        .listRange(ReviewTables.EVENTS, prefix, prefix, ScanOrder.DESCENDING, limit)
+        .reversed();
+  }
+
+  /** Streams the events in {@link StampOrder#ASCENDING}. */
+  public Stream<ReviewEvent> streamEvents(int number) {
+    return tables.stream(ReviewTables.EVENTS, Key.of(number));
   }
 
   /** Visits the events in {@link StampOrder#ASCENDING} until the visitor returns false. */

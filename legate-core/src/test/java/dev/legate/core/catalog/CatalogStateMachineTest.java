@@ -15,6 +15,7 @@ import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CreateFirstAdmin;
 import dev.legate.core.proto.CreateOrganization;
@@ -130,7 +131,7 @@ class CatalogStateMachineTest {
 
     updateProject(UpdateProject.newBuilder().setId(projectId).setOwnerId(adminId));
 
-    assertThat(catalog.listGrantsTo(teamId)).isEmpty();
+    assertThat(catalog.streamGrantsTo(teamId, 0)).isEmpty();
     assertThat(catalog.streamProjects().map(CatalogNames::formatFullName))
         .containsExactly("admin/tools");
   }
@@ -140,13 +141,7 @@ class CatalogStateMachineTest {
     long userId = createUser("bob");
     long renamedId = createProject(adminId, "a");
     for (long projectId : List.of(renamedId, createProject(adminId, "b"))) {
-      execute(
-          CatalogCommand.newBuilder()
-              .setPutGrant(
-                  Grant.newBuilder()
-                      .setProjectId(projectId)
-                      .setGranteeId(userId)
-                      .setRole(Grant.Role.READ)));
+      grantRead(projectId, userId);
     }
 
     updateProject(
@@ -209,6 +204,68 @@ class CatalogStateMachineTest {
         .containsExactly("member_role_reduced");
   }
 
+  @Test
+  void deletesLargeTeamInBoundedSteps() {
+    long organizationId = createOrganization();
+    long teamId =
+        execute(
+            CatalogCommand.newBuilder()
+                .setCreateTeam(Team.newBuilder().setOrganizationId(organizationId).setName("all")));
+    for (int index = 0; index < 2500; index++) {
+      grantRead(createProject(organizationId, "p" + index), teamId);
+      execute(
+          CatalogCommand.newBuilder()
+              .setPutMembership(
+                  Membership.newBuilder()
+                      .setOrganizationId(organizationId)
+                      .setTeamId(teamId)
+                      .setUserId(createUser("u" + index))));
+    }
+
+    assertThat(executeSteps(CatalogCommand.newBuilder().setDeleteTeam(teamId))).isEqualTo(5);
+
+    assertThat(catalog.findTeam(teamId)).isEmpty();
+    assertThat(catalog.streamGrantsTo(teamId, 0)).isEmpty();
+    assertThat(catalog.streamMembers(organizationId, teamId)).isEmpty();
+    assertThat(catalog.streamMembers(organizationId, 0)).hasSize(2501);
+  }
+
+  @Test
+  void removesMemberWithManyGrantsInBoundedStepsAndKeepsOtherGrants() {
+    long organizationId = createOrganization();
+    long userId = createUser("asha");
+    Membership.Builder membership =
+        Membership.newBuilder().setOrganizationId(organizationId).setUserId(userId);
+    execute(CatalogCommand.newBuilder().setPutMembership(membership));
+    for (int index = 0; index < 2500; index++) {
+      grantRead(createProject(index < 1200 ? adminId : organizationId, "p" + index), userId);
+    }
+
+    assertThat(executeSteps(CatalogCommand.newBuilder().setDeleteMembership(membership)))
+        .isEqualTo(3);
+
+    assertThat(catalog.listMemberships(userId)).isEmpty();
+    assertThat(catalog.streamGrantedProjects(userId))
+        .hasSize(1200)
+        .allMatch(project -> project.getOwnerId() == adminId);
+  }
+
+  private void grantRead(long projectId, long granteeId) {
+    execute(
+        CatalogCommand.newBuilder()
+            .setPutGrant(
+                Grant.newBuilder()
+                    .setProjectId(projectId)
+                    .setGranteeId(granteeId)
+                    .setRole(Grant.Role.READ)));
+  }
+
+  /** Returns the number of steps. */
+  private int executeSteps(CatalogCommand.Builder command) {
+    CatalogResult result = executeStep(command);
+    return result.hasNextStep() ? 1 + executeSteps(result.getNextStep().toBuilder()) : 1;
+  }
+
   private void createFirstAdmin(String login) {
     execute(
         CatalogCommand.newBuilder()
@@ -251,10 +308,13 @@ class CatalogStateMachineTest {
 
   @CanIgnoreReturnValue
   private long execute(CatalogCommand.Builder command) {
+    return executeStep(command).getId();
+  }
+
+  private CatalogResult executeStep(CatalogCommand.Builder command) {
     return requireAccepted(
             machine.apply(store, Command.newBuilder().setCatalog(command).build()).result())
-        .getCatalog()
-        .getId();
+        .getCatalog();
   }
 
   private static void assertRefused(Code expected, Runnable action) {

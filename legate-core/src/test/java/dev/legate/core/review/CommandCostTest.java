@@ -59,8 +59,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
             KindCase.INSTALL_SNAPSHOT,
-            KindCase.PLACEMENT_STEP,
-            KindCase.RETIRE_SITE));
+            KindCase.PLACEMENT_STEP));
   }
 
   @Test
@@ -137,6 +136,9 @@ class CommandCostTest extends TwoSiteFixture {
                 ReviewEdit.newBuilder().setClosed(true).addAddedLabels("label" + index)));
         frankfurt.accept(buildBranchPush(frankfurt, "other" + index, HEAD));
         frankfurt.accept(frankfurt.buildUpload());
+        Command.Builder grant = Command.newBuilder();
+        grant.getGrantLeaseBuilder().setScope("refs/heads/leased" + index).setSite(bangalore.name);
+        frankfurt.accept(grant);
       }
       number = openReview(2);
       threadId =
@@ -235,6 +237,7 @@ class CommandCostTest extends TwoSiteFixture {
               frankfurt.buildDeliveries(bangalore).getFirst().getApplyRecord().getEncodedRecord());
       costs.measure(bangalore, early);
       measure(command -> command.setSetClosed(true));
+      costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
     }
 
     private void measureOnReview(Consumer<ReviewCommand.Builder> setKind) {

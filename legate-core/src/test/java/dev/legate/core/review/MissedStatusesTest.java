@@ -105,9 +105,9 @@ class MissedStatusesTest extends TwoSiteFixture {
 
   private static List<String> listFlags(TestSite site, int number) {
     return new ReviewView(site.view())
-        .listEvents(number).stream()
-            .filter(event -> event.getKind() == ReviewEvent.Kind.STATUS_MISSED)
-            .map(ReviewEvent::getDetail)
-            .toList();
+        .streamEvents(number)
+        .filter(event -> event.getKind() == ReviewEvent.Kind.STATUS_MISSED)
+        .map(ReviewEvent::getDetail)
+        .toList();
   }
 }

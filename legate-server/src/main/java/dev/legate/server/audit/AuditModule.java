@@ -4,9 +4,11 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.Routes;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.time.Duration;
 
 /** Serves the audit log, and reports each flagged record when it reaches the primary. */
@@ -21,14 +23,18 @@ public final class AuditModule implements AutoCloseable {
       Federation federation,
       Catalog catalog,
       Scheduler scheduler,
+      Duration retention,
+      Admission admission,
+      Clock clock,
       MeterRegistry meters) {
-    FlaggedWrites flaggedWrites = new FlaggedWrites(catalog, federation);
+    FlaggedWrites flaggedWrites = new FlaggedWrites(catalog, federation, retention, clock);
     log = new AuditLog(cluster, flaggedWrites);
     checker =
         scheduler.repeat(
             "revocation-checker",
             CHECK_INTERVAL,
-            new RevocationChecker(cluster, federation, flaggedWrites, meters)::checkNewRecords);
+            new RevocationChecker(cluster, federation, flaggedWrites, admission, meters)
+                ::checkNewRecords);
   }
 
   public AuditLog log() {

@@ -18,9 +18,13 @@ import dev.legate.server.audit.proto.FlaggedWriteQuery;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.Json;
 import java.io.UncheckedIOException;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The primary's index of the writes after a revocation, stored with its copy of the catalog. */
 final class FlaggedWrites {
@@ -28,16 +32,22 @@ final class FlaggedWrites {
       new SiteMethod<>("audit.listFlagged", FlaggedWriteQuery.parser(), FlaggedWritePage.parser());
   private static final String WRITE_PREFIX = "audit/flagged/";
   private static final String COUNT_KEY = "audit/flagged-count";
+  private static final String TRIMMED_COUNT_KEY = "audit/flagged-trimmed";
   private static final String CHECKED_PREFIX = "audit/checked/";
   private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_TRIMMED_PER_STEP = 1000;
 
   private final Catalog catalog;
   private final Federation federation;
+  private final Duration retention;
+  private final Clock clock;
 
-  FlaggedWrites(Catalog catalog, Federation federation) {
+  FlaggedWrites(Catalog catalog, Federation federation, Duration retention, Clock clock) {
     this.catalog = catalog;
     this.federation = federation;
-    federation.register(LIST, (_, _, query) -> readPage(query));
+    this.retention = retention;
+    this.clock = clock;
+    federation.register(LIST, (_, _, query) -> readPage(catalog.syncLocal(), query));
   }
 
   /** Asks the primary, because only it knows every revocation when a record arrives. */
@@ -68,7 +78,12 @@ final class FlaggedWrites {
     long count = oldCount;
     List<LocalMutation> mutations = new ArrayList<>();
     for (FlaggedWrite write : writes) {
-      ByteString value = write.toBuilder().setPosition(++count).build().toByteString();
+      ByteString value =
+          write.toBuilder()
+              .setPosition(++count)
+              .setDetectedAtMillis(clock.millis())
+              .build()
+              .toByteString();
       mutations.add(LocalEntries.putValue(WRITE_PREFIX + count, value).build());
     }
     if (count > oldCount) {
@@ -79,16 +94,49 @@ final class FlaggedWrites {
     catalog.writeLocal(mutations);
   }
 
-  private FlaggedWritePage readPage(FlaggedWriteQuery query) {
-    LocalView local = catalog.syncLocal();
+  /** Removes a bounded number of the writes that were detected before the retention period. */
+  void trimExpiredWrites() {
+    List<LocalMutation> mutations =
+        planTrim(catalog.local(), clock.millis() - retention.toMillis());
+    if (!mutations.isEmpty()) {
+      catalog.writeLocal(mutations);
+    }
+  }
+
+  static List<LocalMutation> planTrim(LocalView local, long oldestMillis) {
+    long oldCount = LocalEntries.readCounter(local, TRIMMED_COUNT_KEY);
+    List<LocalMutation> mutations =
+        LongStream.rangeClosed(oldCount + 1, oldCount + MAX_TRIMMED_PER_STEP)
+            .takeWhile(position ->
+                findWrite(local, position)
+                    .filter(write -> write.getDetectedAtMillis() < oldestMillis)
+                    .isPresent())
+            .mapToObj(position -> LocalEntries.deleteKey(WRITE_PREFIX + position))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!mutations.isEmpty()) {
+      mutations.add(
+          LocalEntries.replaceCounter(TRIMMED_COUNT_KEY, oldCount, oldCount + mutations.size()));
+    }
+    return mutations;
+  }
+
+  private static Optional<FlaggedWrite> findWrite(LocalView local, long position) {
+    return local
+        .find(WRITE_PREFIX + position)
+        .map(value -> Messages.parse(FlaggedWrite.parser(), value));
+  }
+
+  static FlaggedWritePage readPage(LocalView local, FlaggedWriteQuery query) {
     FlaggedWritePage.Builder page = FlaggedWritePage.newBuilder();
     long position =
         Math.clamp(query.getBefore(), 1, LocalEntries.readCounter(local, COUNT_KEY) + 1);
     int byteCount = 0;
     while (position > 1 && page.getWritesCount() < query.getLimit() && byteCount < MAX_PAGE_BYTES) {
       position--;
-      FlaggedWrite write =
-          Messages.parse(FlaggedWrite.parser(), local.find(WRITE_PREFIX + position).orElseThrow());
+      FlaggedWrite write = findWrite(local, position).orElse(null);
+      if (write == null) {
+        return page.setNextBefore(1).build();
+      }
       if (query.getActor().isEmpty() || query.getActor().equalsIgnoreCase(write.getActor())) {
         page.addWrites(write);
         byteCount += write.getSerializedSize();

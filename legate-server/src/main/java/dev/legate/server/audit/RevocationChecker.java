@@ -18,6 +18,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.proto.FlaggedWrite;
+import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class RevocationChecker {
   private final Federation federation;
   private final FlaggedWrites index;
   private final FailureIsolator isolator;
+  private final Admission.Job job;
   private final Counter flaggedCount;
   private final Set<Integer> acquiredShardIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, Integer> shardIdsByChangedProject = new ConcurrentHashMap<>();
@@ -59,11 +61,16 @@ final class RevocationChecker {
   private record LogPosition(long projectId, long position) {}
 
   RevocationChecker(
-      SiteCluster cluster, Federation federation, FlaggedWrites index, MeterRegistry meters) {
+      SiteCluster cluster,
+      Federation federation,
+      FlaggedWrites index,
+      Admission admission,
+      MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
     this.index = index;
     this.isolator = new FailureIsolator("audit", meters);
+    this.job = admission.newJob("audit", Double.MAX_VALUE);
     this.flaggedCount = meters.counter("legate.audit.flagged.writes");
     cluster.addRecordListener((shardId, projectId, _) -> {
       if (projectId != CATALOG_ID) {
@@ -90,6 +97,9 @@ final class RevocationChecker {
             isolator.runTask("shard " + shardId, () -> checkProjects(shardId, projectIds));
           }
         });
+    if (cluster.isLeader(SiteCluster.METADATA_SHARD_ID)) {
+      index.trimExpiredWrites();
+    }
   }
 
   private void markAllProjectsChanged(int shardId) {
@@ -106,7 +116,11 @@ final class RevocationChecker {
     try (ShardHandle shard = cluster.readShard(shardId)) {
       // Read second, so that it has every revocation that preceded the records.
       CatalogView catalog = new CatalogView(cluster.syncCatalog());
-      unfinishedIds.removeIf(projectId -> checkBatch(catalog, shard.project(projectId)));
+      unfinishedIds.removeIf(projectId -> {
+        try (var _ = job.startTask()) {
+          return checkBatch(catalog, shard.project(projectId));
+        }
+      });
     } finally {
       unfinishedIds.forEach(projectId -> shardIdsByChangedProject.put(projectId, shardId));
     }
@@ -129,18 +143,23 @@ final class RevocationChecker {
         .scan(
             start + 1,
             logged -> {
-              isolator.runTask(
-                  new LogPosition(projectId, logged.position()),
-                  () -> {
-                    List<Revocation> missed = revokedWrites.listMissedRevocations(logged.record());
-                    if (!missed.isEmpty()) {
-                      logRevokedWrite(catalog, logged.record(), missed.getFirst());
-                      revokedCount.incrementAndGet();
-                    }
-                    if (!AuditEntries.listFlags(logged.record(), missed).isEmpty()) {
-                      writes.add(describeWrite(catalog, project, logged.record(), missed));
-                    }
-                  });
+              FailureIsolator.Result result =
+                  isolator.runTask(
+                      new LogPosition(projectId, logged.position()),
+                      () -> {
+                        List<Revocation> missed =
+                            revokedWrites.listMissedRevocations(logged.record());
+                        if (!AuditEntries.listFlags(logged.record(), missed).isEmpty()) {
+                          writes.add(describeWrite(catalog, project, logged.record(), missed));
+                        }
+                        if (!missed.isEmpty()) {
+                          logRevokedWrite(catalog, logged.record(), missed.getFirst());
+                          revokedCount.incrementAndGet();
+                        }
+                      });
+              if (result == FailureIsolator.Result.POSTPONED) {
+                return false;
+              }
               position.set(logged.position());
               return logged.position() < start + RECORDS_PER_BATCH
                   && writes.size() < MAX_WRITES_PER_BATCH;

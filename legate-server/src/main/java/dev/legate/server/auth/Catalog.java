@@ -16,9 +16,9 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.federation.Federation;
@@ -92,9 +92,18 @@ public final class Catalog {
   /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */
   @CanIgnoreReturnValue
   public long execute(Actor actor, CatalogCommand.Builder command, String requestId) {
-    CommandResult result =
-        federation.execute(newCommand(actor, requestId).setCatalog(command).build());
-    long createdId = requireAccepted(result).getCatalog().getId();
+    CatalogResult result = executeStep(actor, command.build(), requestId);
+    for (int step = 1; result.hasNextStep(); step++) {
+      try {
+        result =
+            executeStep(
+                actor, result.getNextStep(), requestId.isEmpty() ? "" : requestId + "/" + step);
+      } catch (RefusedException e) {
+        throw new OutcomeUnknownException(
+            "the deletion is incomplete; repeat the request to complete it: " + e.getMessage(), e);
+      }
+    }
+    long createdId = result.getId();
     // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
     if (createdId == 0) {
       syncAllNodes();
@@ -157,6 +166,12 @@ public final class Catalog {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.listNodes().forEach(node -> executor.execute(() -> syncNode(node.name())));
     }
+  }
+
+  private CatalogResult executeStep(Actor actor, CatalogCommand command, String requestId) {
+    return requireAccepted(
+            federation.execute(newCommand(actor, requestId).setCatalog(command).build()))
+        .getCatalog();
   }
 
   private static Command.Builder newCommand(Actor actor, String requestId) {

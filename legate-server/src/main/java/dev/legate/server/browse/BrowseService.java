@@ -2,12 +2,13 @@ package dev.legate.server.browse;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.RefFormat;
 import dev.legate.server.review.NewCommits;
 import dev.legate.server.review.RevisionRanges;
-import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.AbstractList;
@@ -15,10 +16,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.eclipse.jgit.blame.BlameGenerator;
 import org.eclipse.jgit.diff.RawText;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
@@ -32,7 +35,7 @@ import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.treewalk.TreeWalk;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 import org.eclipse.jgit.treewalk.filter.AndTreeFilter;
 import org.eclipse.jgit.treewalk.filter.PathFilter;
 import org.eclipse.jgit.treewalk.filter.TreeFilter;
@@ -48,7 +51,6 @@ public final class BrowseService {
   /** The most commits that a {@link Comparison} lists. */
   public static final int MAX_COMPARE_COMMITS = 250;
 
-  private static final long HEAP_BYTES_PER_ENTRY = 112;
   private static final int MIN_ABBREVIATION_LENGTH = 4;
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(20);
 
@@ -105,30 +107,25 @@ public final class BrowseService {
         return Optional.empty();
       }
       entry =
-          listDirectory(repository, entry.get()).stream()
+          Streams.stream(listDirectory(repository, entry.get()))
               .filter(child -> child.name().equals(name))
               .findFirst();
     }
     return entry;
   }
 
-  /** Lists {@code directory}: subdirectories first, each group in Git's order. */
-  public List<TreeEntry> listDirectory(Repository repository, TreeEntry directory)
+  /**
+   * Lists {@code directory}: subdirectories first, each group in Git's order. Entries are decoded
+   * during the iteration, so only the tree object is held.
+   */
+  public Iterable<TreeEntry> listDirectory(Repository repository, TreeEntry directory)
       throws IOException {
     String prefix = directory.path().isEmpty() ? "" : directory.path() + "/";
-    List<TreeEntry> entries = new ArrayList<>();
-    try (TreeWalk walk = new TreeWalk(repository)) {
-      walk.addTree(directory.id());
-      long heapBytes = 0;
-      while (walk.next()) {
-        heapBytes += HEAP_BYTES_PER_ENTRY + prefix.length() + walk.getPathLength();
-        ReaderMemory.getWorkingSet(walk.getObjectReader()).reserveTemporary(heapBytes);
-        entries.add(
-            new TreeEntry(prefix + walk.getNameString(), walk.getFileMode(0), walk.getObjectId(0)));
-      }
-    }
-    entries.sort(Comparator.comparing(entry -> entry.kind() != TreeEntry.Kind.DIRECTORY));
-    return entries;
+    byte[] tree = repository.open(directory.id(), Constants.OBJ_TREE).getCachedBytes();
+    return () ->
+        Iterators.concat(
+            parseEntries(tree, prefix, /* directories= */ true),
+            parseEntries(tree, prefix, /* directories= */ false));
   }
 
   /** Reads a blob for display. {@code repository.open(blobId)} streams its exact bytes. */
@@ -273,6 +270,19 @@ public final class BrowseService {
       Collection<ObjectId> matches = reader.resolve(AbbreviatedObjectId.fromString(revision));
       return matches.size() == 1 ? matches.iterator().next() : null;
     }
+  }
+
+  private static Iterator<TreeEntry> parseEntries(byte[] tree, String prefix, boolean directories) {
+    var parser = new CanonicalTreeParser();
+    parser.reset(tree);
+    return Stream.iterate(parser, entry -> !entry.eof(), CanonicalTreeParser::next)
+        .filter(entry -> FileMode.TREE.equals(entry.getEntryRawMode()) == directories)
+        .map(entry ->
+            new TreeEntry(
+                prefix + entry.getEntryPathString(),
+                entry.getEntryFileMode(),
+                entry.getEntryObjectId()))
+        .iterator();
   }
 
   /** Returns a view, because a file can have millions of empty lines. */

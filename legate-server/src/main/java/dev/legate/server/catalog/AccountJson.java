@@ -103,7 +103,7 @@ public final class AccountJson {
     Account organization = catalog.requireAccount(team.getOrganizationId());
     return renderTeam(organization, team)
         .put("members_count", catalog.streamMembers(organization.getId(), team.getId()).count())
-        .put("repos_count", catalog.listGrantsTo(team.getId()).size())
+        .put("repos_count", catalog.streamGrantsTo(team.getId(), 0).count())
         .set("organization", renderOrganization(organization));
   }
 

@@ -180,7 +180,7 @@ final class ProjectListRoutes {
   private Predicate<Project> parseAffiliations(String names, long userId) {
     CatalogView view = catalog.view();
     Set<Long> grantedIds =
-        view.listGrantsTo(userId).stream().map(Grant::getProjectId).collect(Collectors.toSet());
+        view.streamGrantsTo(userId, 0).map(Grant::getProjectId).collect(Collectors.toSet());
     Set<Long> organizationIds =
         view.listMemberships(userId).stream()
             .map(Membership::getOrganizationId)

@@ -10,9 +10,11 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,7 @@ final class RefListingCache {
   private static final int OVERHEAD_FACTOR = 4;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int HEAP_BYTES_PER_REF = 128;
 
   private record Entry(RefListing listing, long refGeneration, long logPosition) {}
 
@@ -114,7 +117,10 @@ final class RefListingCache {
 
   private static RefListing load(ProjectView view, ObjectReader reader) throws IOException {
     List<ListedRef> refs = new ArrayList<>();
-    for (RefState state : view.refs().list("")) {
+    for (Iterator<RefState> states = view.refs().stream("").iterator(); states.hasNext(); ) {
+      RefState state = states.next();
+      ReaderMemory.getWorkingSet(reader)
+          .reserveResult(HEAP_BYTES_PER_REF + 2L * state.getName().length());
       refs.add(peel(state.getName(), state.getObjectId(), reader));
     }
     return RefListing.of(refs);

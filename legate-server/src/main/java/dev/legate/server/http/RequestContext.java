@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -28,6 +30,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -214,6 +217,19 @@ public final class RequestContext {
     http.contentType(Json.CONTENT_TYPE);
   }
 
+  /** Sends JSON of any size while {@code writer} writes it. The response has no ETag. */
+  public void streamJson(BodyWriter<JsonGenerator> writer) throws IOException {
+    http.contentType(Json.CONTENT_TYPE);
+    JsonGenerator output =
+        Json.MAPPER
+            .createGenerator(openResponse())
+            .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+            .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
+    writer.writeTo(output);
+    // Closed only after success, because closing would complete a partial document.
+    output.close();
+  }
+
   public void respondNoContent() {
     http.status(204);
   }
@@ -235,6 +251,15 @@ public final class RequestContext {
     List<T> items = allItems.subList(start, Math.min(start + page.size(), allItems.size()));
     setPageLinks(allItems.size());
     respond(items.stream().map(toJson).toList());
+  }
+
+  /** Like {@link #respondPage(List, Function)}, but holds only the items of the page. */
+  public <T> void respondCountedPage(Stream<T> allItems, Function<? super T, ?> toJson) {
+    Iterator<T> items = allItems.iterator();
+    int skippedCount = Iterators.advance(items, page().offset());
+    List<T> pageItems = ImmutableList.copyOf(Iterators.limit(items, page().size()));
+    setPageLinks(skippedCount + pageItems.size() + Iterators.size(items));
+    respond(pageItems.stream().map(toJson).toList());
   }
 
   /** Sets the {@code Link} header for the requested page of {@code totalCount} items. */

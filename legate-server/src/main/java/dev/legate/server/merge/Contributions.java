@@ -99,7 +99,8 @@ final class Contributions {
       ReviewView reviews, Review review, ReviewUser user) {
     // The history of a renamed branch starts at the renaming.
     if (Reviews.followsBranch(review)
-        && reviews.listEvents(review.getNumber()).stream()
+        && reviews
+            .streamEvents(review.getNumber())
             .noneMatch(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)) {
       return List.of();
     }

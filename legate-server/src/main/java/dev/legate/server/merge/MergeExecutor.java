@@ -14,6 +14,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeRequest;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
@@ -31,6 +32,7 @@ import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.storage.WritableQuarantine;
+import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +64,7 @@ public final class MergeExecutor {
   private final Catalog catalog;
   private final ReviewUsers users;
   private final MergeChecker checker;
+  private final Admission admission;
   private final Striped<Lock> targetLocks = Striped.lock(LOCK_STRIPE_COUNT);
 
   public MergeExecutor(
@@ -69,17 +72,26 @@ public final class MergeExecutor {
       Federation federation,
       Catalog catalog,
       ReviewUsers users,
-      MergeChecker checker) {
+      MergeChecker checker,
+      Admission admission) {
     this.store = store;
     this.federation = federation;
     this.catalog = catalog;
     this.users = users;
     this.checker = checker;
+    this.admission = admission;
   }
 
   /** Lets other sites, and other nodes of this site, ask this node for merges. */
   public void registerHandler() {
-    federation.register(METHOD, this::executeMerge);
+    federation.register(
+        METHOD,
+        (callerSite, projectId, request) -> {
+          try (var _ =
+              admission.startRequest(request.getActor().getLogin(), request.getSerializedSize())) {
+            return executeMerge(callerSite, projectId, request);
+          }
+        });
   }
 
   @CanIgnoreReturnValue
@@ -171,13 +183,15 @@ public final class MergeExecutor {
                 .setDeleteSourceBranch(shouldDeleteSource(review))
                 .setAutoMergeSite(request.getAutoMerge() ? callerSite : "")
                 .setAutoMergeSequence(request.getAutoMergeSequence());
+        ObjectPayload objects = quarantine.payload(List.of(newTip));
+        admission.getCurrentTask().beginWrite();
         CommandResult result =
             federation.execute(
                 Command.newBuilder()
                     .setProjectId(projectId)
                     .setRequestId(request.getRequestId())
                     .setActor(request.getActor())
-                    .setObjects(quarantine.payload(List.of(newTip)))
+                    .setObjects(objects)
                     .setReview(
                         ReviewCommand.newBuilder().setNumber(review.getNumber()).setMerge(merge))
                     .build());

@@ -151,7 +151,16 @@ public final class LegateNode implements AutoCloseable {
                 meters,
                 clock));
     AuditModule audit =
-        closeOnStop(new AuditModule(cluster, federation, catalog.catalog(), scheduler, meters));
+        closeOnStop(
+            new AuditModule(
+                cluster,
+                federation,
+                catalog.catalog(),
+                scheduler,
+                config.cluster().recordRetention(),
+                admission,
+                clock,
+                meters));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
     new HealthRoutes(() -> !stopping && cluster.isReady(), cluster, catalog.authenticator(), meters)

@@ -64,7 +64,7 @@ public final class ReviewModule implements AutoCloseable {
     services = ReviewServices.create(store, federation, users, diffs, voteQueue);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
-        new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker);
+        new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker, admission);
     executor.registerHandler();
     merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, users, meters);
     autoMergeWorker =
@@ -79,9 +79,11 @@ public final class ReviewModule implements AutoCloseable {
             admission,
             scheduler,
             meters);
-    indexer = new SearchIndexer(dataDirectory.resolve("search"), cluster, scheduler, meters);
+    indexer =
+        new SearchIndexer(dataDirectory.resolve("search"), cluster, scheduler, admission, meters);
     search =
-        new ReviewSearch(cluster, indexer, catalog.authenticator(), catalog.authorizer(), meters);
+        new ReviewSearch(
+            cluster, indexer, catalog.authenticator(), catalog.authorizer(), admission, meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
     graphServices =
         new GraphServices(

@@ -105,8 +105,8 @@ public final class ReviewRoutes {
   }
 
   private static void listEvents(RequestContext request, RenderContext context) {
-    request.respondPage(
-        context.reviews().listEvents(context.getReview(request).getNumber()),
+    request.respondCountedPage(
+        context.reviews().streamEvents(context.getReview(request).getNumber()),
         new ReviewJson(context)::renderEvent);
   }
 

@@ -29,6 +29,7 @@ import dev.legate.server.http.Routes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** REST routes for branches and their protection. In a protection route, a name is a pattern. */
@@ -62,13 +63,12 @@ final class BranchRoutes {
 
   private void listBranches(RepositoryRequest request) {
     Optional<Boolean> protectedFilter = Parameters.readBoolean(request.context(), "protected");
-    List<RefState> branches =
-        request.view().refs().list(RefNames.BRANCH_PREFIX).stream()
+    Stream<RefState> branches =
+        request.view().refs().stream(RefNames.BRANCH_PREFIX)
             .filter(ref ->
                 protectedFilter.isEmpty()
-                    || protectedFilter.get() == request.view().isProtected(ref.getName()))
-            .toList();
-    request.context().respondPage(branches, ref -> renderBranch(request, ref));
+                    || protectedFilter.get() == request.view().isProtected(ref.getName()));
+    request.context().respondCountedPage(branches, ref -> renderBranch(request, ref));
   }
 
   private void getBranch(RepositoryRequest request, String name) throws IOException {

@@ -217,22 +217,16 @@ final class ContentRoutes {
   private static void streamBase64(RequestContext context, ObjectNode json, ObjectLoader blob)
       throws IOException {
     try (InputStream content = blob.openStream()) {
-      context.http().contentType(Json.CONTENT_TYPE);
-      // Closed only after success, because closing would complete a partial document.
-      JsonGenerator output =
-          Json.MAPPER
-              .createGenerator(context.openResponse())
-              .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-              .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
-      output.writeStartObject();
-      for (Map.Entry<String, JsonNode> field : json.properties()) {
-        output.writeFieldName(field.getKey());
-        output.writeRawValue(field.getValue().toString());
-      }
-      output.writeFieldName("content");
-      output.writeBinary(content, (int) blob.getSize());
-      output.writeEndObject();
-      output.close();
+      context.streamJson(output -> {
+        output.writeStartObject();
+        for (Map.Entry<String, JsonNode> field : json.properties()) {
+          output.writeFieldName(field.getKey());
+          output.writeRawValue(field.getValue().toString());
+        }
+        output.writeFieldName("content");
+        output.writeBinary(content, (int) blob.getSize());
+        output.writeEndObject();
+      });
     }
   }
 

@@ -18,9 +18,11 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
@@ -64,7 +66,7 @@ final class RefRoutes {
   private static void getRefOrList(RepositoryRequest request) throws IOException {
     String name = getName(request);
     RefView refs = request.view().refs();
-    if (refs.find(name).isPresent() || refs.list(name + "/").isEmpty()) {
+    if (refs.find(name).isPresent() || refs.stream(name + "/").findAny().isEmpty()) {
       getRef(request);
     } else {
       listRefs(request, name + "/");
@@ -73,16 +75,22 @@ final class RefRoutes {
 
   /** As on GitHub, refs are paged only on request. */
   private static void listRefs(RepositoryRequest request, String prefix) throws IOException {
-    List<RefState> refs = request.view().refs().list(prefix);
+    Stream<RefState> refs = request.view().refs().stream(prefix);
     Function<RefState, ObjectNode> toJson =
         ref -> renderRef(request, ref.getName(), ref.getObjectId());
     if (request.isPaged()) {
-      request.context().respondPage(refs, toJson);
+      request.context().respondCountedPage(refs, toJson);
       return;
     }
-    Json.MAPPER.writeValue(
-        request.context().http().contentType("application/json; charset=utf-8").outputStream(),
-        refs.stream().map(toJson).iterator());
+    request
+        .context()
+        .streamJson(output -> {
+          output.writeStartArray();
+          for (Iterator<RefState> remaining = refs.iterator(); remaining.hasNext(); ) {
+            output.writeTree(toJson.apply(remaining.next()));
+          }
+          output.writeEndArray();
+        });
   }
 
   private void createRef(RepositoryRequest request) throws IOException {
@@ -154,8 +162,8 @@ final class RefRoutes {
   private static void listTags(RepositoryRequest request) {
     request
         .context()
-        .respondPage(
-            request.view().refs().list(RefNames.TAG_PREFIX), ref -> renderTag(request, ref));
+        .respondCountedPage(
+            request.view().refs().stream(RefNames.TAG_PREFIX), ref -> renderTag(request, ref));
   }
 
   private static ObjectNode renderTag(RepositoryRequest request, RefState ref) {

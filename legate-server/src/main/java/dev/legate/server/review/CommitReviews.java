@@ -9,6 +9,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
+import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,6 +47,8 @@ public final class CommitReviews {
   /** Returns the review numbers in ascending order. */
   public static List<Integer> listNumbers(ReviewSnapshot snapshot, ObjectId commitId)
       throws IOException {
+    // Otherwise one review with huge messages would fail the search for every commit.
+    ReaderMemory.getWorkingSet(snapshot.reader()).assumeStreaming();
     try (RevWalk walk = new RevWalk(snapshot.reader())) {
       RevCommit commit = walk.parseCommit(commitId);
       walk.setRetainBody(false);
@@ -95,7 +98,7 @@ public final class CommitReviews {
     return firstTip.isPresent()
         ? firstTip.get().equals(review.getMergeCommitId())
         : !Reviews.isSingleCommit(review)
-            && RevisionRanges.listCommits(snapshot.reader(), review.getCurrentRevision())
+            && RevisionRanges.listCommitIds(snapshot.reader(), review.getCurrentRevision())
                 .contains(commit);
   }
 

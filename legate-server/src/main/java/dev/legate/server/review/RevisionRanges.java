@@ -73,6 +73,10 @@ public final class RevisionRanges {
    */
   public static List<RevCommit> listCommits(ObjectReader reader, Revision revision)
       throws IOException {
+    return Lists.transform(listCommitIds(reader, revision), id -> parseCommit(reader, id));
+  }
+
+  static List<ObjectId> listCommitIds(ObjectReader reader, Revision revision) throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       RevCommit head = walk.parseCommit(ObjectId.fromString(revision.getHeadId()));
@@ -81,9 +85,7 @@ public final class RevisionRanges {
       if (!revision.getParentId().isEmpty()) {
         excluded.add(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
       }
-      return Lists.transform(
-          NewCommits.listCommits(walk, head, excluded).reversed(),
-          commit -> parseCommit(reader, commit));
+      return List.copyOf(NewCommits.listCommits(walk, head, excluded).reversed());
     }
   }
 

@@ -14,8 +14,11 @@ import dev.legate.server.search.proto.ShardMatch;
 import dev.legate.server.search.proto.ShardMatches;
 import dev.legate.server.search.proto.ShardSearchRequest;
 import dev.legate.server.search.proto.ShardSearchResponse;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.WorkingSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +39,13 @@ public final class ReviewSearch {
       RpcMethod.unary(
           "Search/LoadMatch", ShardMatch.getDefaultInstance(), ShardMatch.getDefaultInstance());
   private static final int MAX_CONCURRENT_LOADS = 25;
+
+  /** A review with the longest description. */
+  private static final int MAX_MATCH_BYTES = 256 << 10;
+
+  /** A match is held in encoded form, as a review and as output. */
+  private static final int HEAP_BYTES_PER_MATCH_BYTE = 4;
+
   private static final int DASHBOARD_SECTION_SIZE = 25;
   private static final Comparator<ShardMatch> RESULT_ORDER =
       Comparator.comparingLong(ShardMatch::getSortKey)
@@ -45,6 +55,7 @@ public final class ReviewSearch {
   private final SiteCluster cluster;
   private final Authorizer authorizer;
   private final ShardSearcher localSearcher;
+  private final Admission admission;
   private final Timer timer;
 
   public ReviewSearch(
@@ -52,11 +63,13 @@ public final class ReviewSearch {
       SearchIndexer indexer,
       Authenticator authenticator,
       Authorizer authorizer,
+      Admission admission,
       MeterRegistry meters) {
     ShardSearcher searcher = new ShardSearcher(cluster, indexer, authorizer);
     this.cluster = cluster;
     this.authorizer = authorizer;
     this.localSearcher = searcher;
+    this.admission = admission;
     this.timer = meters.timer("legate.search.duration");
     cluster
         .rpcServer()
@@ -149,14 +162,26 @@ public final class ReviewSearch {
   /** Loads only the reviews of the requested page. */
   private SearchResult mergeMatches(
       Principal principal, List<ShardMatches> matches, int offset, int limit, boolean incomplete) {
-    List<Optional<ShardMatch>> page =
+    List<ShardMatch> selected =
         matches.stream()
             .flatMap(shard -> shard.getFirstMatchesList().stream())
             .sorted(RESULT_ORDER)
             .skip(offset)
             .limit(Math.min(limit, MAX_RESULT_COUNT - offset))
-            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOADS, this::loadMatch))
             .toList();
+    // The loads run on other threads and nodes, whose reads reserve nothing for this request.
+    WorkingSet workingSet = admission.getCurrentTask().getWorkingSet();
+    workingSet.reserveTemporary(
+        (long) MAX_MATCH_BYTES * Math.min(selected.size(), MAX_CONCURRENT_LOADS));
+    List<Optional<ShardMatch>> page = new ArrayList<>();
+    selected.stream()
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOADS, this::loadMatch))
+        .forEach(match -> {
+          workingSet.reserveResult(
+              (long) HEAP_BYTES_PER_MATCH_BYTE
+                  * match.map(ShardMatch::getSerializedSize).orElse(0));
+          page.add(match);
+        });
     return new SearchResult(
         page.stream()
             .flatMap(Optional::stream)

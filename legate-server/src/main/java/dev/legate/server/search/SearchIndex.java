@@ -4,10 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewFeedEntry;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewView;
+import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +43,7 @@ final class SearchIndex implements AutoCloseable {
   private static final double MAX_CACHED_MEGABYTES = 8;
 
   private final FailureIsolator isolator;
+  private final Admission.Job job;
   private final Directory directory;
   private final IndexWriter writer;
   private final SearcherManager searchers;
@@ -50,8 +54,9 @@ final class SearchIndex implements AutoCloseable {
   private final Map<Integer, Lock> shardLocks = new ConcurrentHashMap<>();
 
   /** Opens the index in {@code path}. One of another schema version is emptied. */
-  SearchIndex(Path path, FailureIsolator isolator) throws IOException {
+  SearchIndex(Path path, FailureIsolator isolator, Admission.Job job) throws IOException {
     this.isolator = isolator;
+    this.job = job;
     directory =
         new NRTCachingDirectory(
             FSDirectory.open(path), MAX_CACHED_SEGMENT_MEGABYTES, MAX_CACHED_MEGABYTES);
@@ -151,18 +156,23 @@ final class SearchIndex implements AutoCloseable {
     }
     for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {
       Term key = ReviewDocuments.createKeyTerm(shardId, projectId, changedNumber);
-      isolator.runTask(
-          key,
-          () -> {
-            Optional<Review> review = view.findReview(changedNumber);
-            if (review.isPresent()) {
-              writer.updateDocument(
-                  key, ReviewDocuments.createDocument(shardId, view, review.get()));
-            }
-          });
+      FailureIsolator.Result result =
+          isolator.runTask(key, () -> indexReview(key, shardId, view, changedNumber));
       // Lucene closes the writer unless the failure concerns only that document.
       if (!writer.isOpen()) {
         throw new IOException("The index writer is closed", writer.getTragicException());
+      }
+      if (result == FailureIsolator.Result.POSTPONED) {
+        throw new RefusedException(Code.UNAVAILABLE, "the search index is catching up");
+      }
+    }
+  }
+
+  private void indexReview(Term key, int shardId, ReviewView view, int number) throws IOException {
+    try (var _ = job.startTask()) {
+      Optional<Review> review = view.findReview(number);
+      if (review.isPresent()) {
+        writer.updateDocument(key, ReviewDocuments.createDocument(shardId, view, review.get()));
       }
     }
   }

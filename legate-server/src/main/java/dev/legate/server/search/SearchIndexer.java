@@ -7,6 +7,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class SearchIndexer implements AutoCloseable {
   private final Path directory;
   private final SiteCluster cluster;
   private final FailureIsolator isolator;
+  private final Admission.Job job;
 
   private final Scheduler scheduler;
 
@@ -49,10 +51,15 @@ public final class SearchIndexer implements AutoCloseable {
   }
 
   public SearchIndexer(
-      Path directory, SiteCluster cluster, Scheduler scheduler, MeterRegistry meters) {
+      Path directory,
+      SiteCluster cluster,
+      Scheduler scheduler,
+      Admission admission,
+      MeterRegistry meters) {
     this.directory = directory;
     this.cluster = cluster;
     this.scheduler = scheduler.openScope();
+    this.job = admission.newJob("search indexing", Double.MAX_VALUE);
     this.isolator = new FailureIsolator("search", meters);
   }
 
@@ -96,7 +103,7 @@ public final class SearchIndexer implements AutoCloseable {
       if (discarded && Files.exists(directory)) {
         IOUtils.rm(directory);
       }
-      index = new SearchIndex(directory, isolator);
+      index = new SearchIndex(directory, isolator, job);
       discarded = false;
     }
     return index;

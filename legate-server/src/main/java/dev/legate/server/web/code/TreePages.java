@@ -1,5 +1,6 @@
 package dev.legate.server.web.code;
 
+import com.google.common.collect.Streams;
 import dev.legate.core.ProjectView;
 import dev.legate.server.browse.BlameRange;
 import dev.legate.server.browse.BrowseService;
@@ -77,9 +78,9 @@ public final class TreePages {
       pages.render(request, "code/file", parameters);
       return;
     }
-    List<TreeEntry> entries = browse.listDirectory(repository, entry);
+    Iterable<TreeEntry> entries = browse.listDirectory(repository, entry);
     Optional<TreeEntry> readme =
-        entries.stream()
+        Streams.stream(entries)
             .filter(child ->
                 child.kind() == TreeEntry.Kind.FILE && README_NAME.matcher(child.name()).matches())
             .findFirst();
@@ -87,7 +88,7 @@ public final class TreePages {
       renderMarkdown(location, readme.get(), browse.readFile(repository, readme.get().id()))
           .ifPresent(document -> parameters.put("readme", document));
     }
-    parameters.put("entries", Slice.of(request, entries.stream(), ENTRIES_PER_PAGE));
+    parameters.put("entries", Slice.of(request, Streams.stream(entries), ENTRIES_PER_PAGE));
     pages.render(request, "code/tree", parameters);
   }
 

@@ -26,6 +26,9 @@ import org.eclipse.jgit.revwalk.RevCommit;
 
 /** The conversation of a review, and its revisions and commits. */
 public final class ConversationPages {
+  /** Unlike comments, events accumulate without a limit. The API lists all of them. */
+  private static final int MAX_EVENT_COUNT = 10_000;
+
   private final ReviewStore store;
   private final MergeChecker checker;
   private final ThreadLoader threads;
@@ -123,7 +126,7 @@ public final class ConversationPages {
 
   private List<TimelineItem> loadTimeline(ReviewContext context, List<Comment> headers) {
     return TimelineItem.mergeItems(
-        context.reviews().listEvents(context.number()),
+        context.reviews().listLatestEvents(context.number(), MAX_EVENT_COUNT),
         headers,
         threads.loadThreads(context, context.currentRevision()));
   }
