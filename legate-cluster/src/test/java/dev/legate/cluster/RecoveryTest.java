@@ -1,8 +1,10 @@
 package dev.legate.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.ForcedRecovery;
@@ -11,11 +13,13 @@ import dev.legate.cluster.proto.StoredGenerations;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -203,6 +207,50 @@ class RecoveryTest {
   }
 
   @Test
+  void bothOtherNodesRetainTheEntriesAfterASnapshotUntilItsReceiverHasThem() throws IOException {
+    stopCAndPurgeLogs();
+    site.start("c");
+    Counter snapshotCount = site.getMeters("c").counter("legate.cluster.snapshots.installed");
+    String injectionPoint = "RaftServerImpl.appendEntries";
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (node, _, _) -> {
+          checkState(
+              !node.toString().equals("c") || snapshotCount.count() == 0, "c takes no entries");
+          return true;
+        });
+    List<Path> segments;
+    try {
+      TestSite.waitUntil(() -> {
+        writeFiller(1);
+        return snapshotCount.count() > 0;
+      });
+      writeFiller(10);
+      segments =
+          List.of(
+              listLogFiles("a", "log_\\d+-\\d+").getLast(),
+              listLogFiles("b", "log_\\d+-\\d+").getLast());
+      // Logs are compacted once a second, and the second pass would purge these segments.
+      await()
+          .atMost(TestSite.TIMEOUT)
+          .during(Duration.ofSeconds(3))
+          .until(() -> {
+            writeFiller(1);
+            return segments.stream().allMatch(Files::exists);
+          });
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+    }
+
+    assertNodesRead("new", "c");
+    assertThat(snapshotCount.count()).isEqualTo(1);
+    TestSite.waitUntil(() -> {
+      writeFiller(1);
+      return segments.stream().noneMatch(Files::exists);
+    });
+  }
+
+  @Test
   void recoversWhenOneFollowerIsBehindPurgedLogAndOtherIsWiped() throws IOException {
     stopCAndPurgeLogs();
     site.stop("a", "b");
@@ -379,7 +427,10 @@ class RecoveryTest {
             .resolve("raft/shard-1/" + new UUID(GroupDirectory.FIRST_LINEAGE, 1) + "/current");
     return Disk.listDirectory(log).stream()
         .filter(path -> path.getFileName().toString().matches(namePattern))
-        .sorted()
+        // A longer name has a higher index.
+        .sorted(
+            Comparator.comparingInt((Path path) -> path.toString().length())
+                .thenComparing(Comparator.naturalOrder()))
         .toList();
   }
 }

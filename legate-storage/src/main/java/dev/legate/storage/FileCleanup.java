@@ -1,25 +1,34 @@
 package dev.legate.storage;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 
 /** Deletes the files that a project no longer refers to. */
 final class FileCleanup {
-  private FileCleanup() {}
+  private final ProjectObjects project;
+  private final Function<ShardSnapshot, Collection<StoredFile>> listReferenced;
+
+  /** The files to delete. One whose time changes has been written or asked for again. */
+  private final Map<Path, FileTime> modificationTimes = new HashMap<>();
+
+  private FileCleanup(
+      ProjectObjects project, Function<ShardSnapshot, Collection<StoredFile>> listReferenced) {
+    this.project = project;
+    this.listReferenced = listReferenced;
+  }
 
   /**
    * Deletes the replaced packs that this node wrote for itself. A reader that still needs one has
@@ -61,26 +70,49 @@ final class FileCleanup {
       Instant cutoff,
       Function<ShardSnapshot, Collection<StoredFile>> listReferenced)
       throws IOException {
+    FileCleanup cleanup = new FileCleanup(project, listReferenced);
+    for (Path path : candidates) {
+      Disk.findModificationTime(path)
+          .filter(time -> time.toInstant().isBefore(cutoff))
+          .ifPresent(time -> cleanup.modificationTimes.put(path, time));
+    }
+    if (cleanup.excludeReferenced()) {
+      cleanup.deleteOrDefer(project.getShard().getAppliedPosition().index());
+    }
+  }
+
+  /** Waits for snapshot transfers, and until nobody needs the files of {@code index}. */
+  private void deleteOrDefer(long index) throws IOException {
     ShardStore shard = project.getShard();
     Lock lock = shard.getFileDeletionLock();
-    // During a snapshot transfer the files are left for the next scrub.
-    if (candidates.isEmpty()
-        || !Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofSeconds(1))) {
+    if (shard.getRetainedIndex() <= index || !lock.tryLock()) {
+      shard.getMaintenance().deferCleanup(project, () -> deleteOrDefer(index));
       return;
     }
-    try (ShardSnapshot snapshot = shard.openSnapshot()) {
-      FileStore files = project.files();
-      Set<Path> unreferenced = new HashSet<>(candidates);
-      listReferenced.apply(snapshot).forEach(file -> unreferenced.remove(files.getPath(file)));
-      if (!unreferenced.isEmpty()) {
+    try {
+      if (excludeReferenced()) {
         // Otherwise a power failure could bring back a state that refers to them.
         shard.flush();
       }
-      for (Path path : unreferenced) {
-        files.deleteIfUnusedSince(path, cutoff);
+      for (Map.Entry<Path, FileTime> file : modificationTimes.entrySet()) {
+        if (Disk.deleteIfUnmodified(file.getKey(), file.getValue())) {
+          project.getSource().caches().invalidatePack(file.getKey());
+        }
       }
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Returns whether any file remains to be deleted. */
+  private boolean excludeReferenced() {
+    if (!modificationTimes.isEmpty()) {
+      try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+        listReferenced
+            .apply(snapshot)
+            .forEach(file -> modificationTimes.remove(project.files().getPath(file)));
+      }
+    }
+    return !modificationTimes.isEmpty();
   }
 }

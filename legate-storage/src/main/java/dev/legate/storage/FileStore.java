@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
-import com.google.common.util.concurrent.Striped;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.CorruptDataException;
@@ -23,17 +22,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
 
 /** A project's immutable files, named by their SHA-256. */
 public final class FileStore {
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
-
-  /** Makes "check the age, then delete" atomic with respect to a new use of the same file. */
-  private static final Striped<Lock> PATH_LOCKS = Striped.lock(64);
 
   private final ObjectSource source;
 
@@ -64,7 +57,7 @@ public final class FileStore {
   /** Returns whether the complete file is durable here, and defers its cleanup as an orphan. */
   public boolean has(StoredFile file) throws IOException {
     Path path = getPath(file);
-    if (!touch(path) || Files.size(path) != file.getSize()) {
+    if (!Disk.touch(path) || Files.size(path) != file.getSize()) {
       return false;
     }
     // The thread that renamed the file may not have synced the directory yet.
@@ -109,7 +102,7 @@ public final class FileStore {
     Path shardDirectory = source.directory().resolve("..").normalize();
     for (Path otherShard : Disk.listDirectory(shardDirectory.resolve("..").normalize())) {
       Path existing = otherShard.resolve(shardDirectory.relativize(target));
-      if (touch(existing)) {
+      if (Disk.touch(existing)) {
         Path link = Files.createLink(source.disk().newTemporaryPath(), existing);
         source.disk().publish(link, target);
         // A rename between two links to one file does nothing.
@@ -154,8 +147,7 @@ public final class FileStore {
         throw new CorruptDataException(
             "received content has SHA-256 %s instead of %s", actualHash, file.getSha256());
       }
-      touch(working);
-      touch(target);
+      Disk.touch(working);
       source.disk().publish(working, target);
       Files.deleteIfExists(getPartialPath(file));
       return true;
@@ -169,20 +161,6 @@ public final class FileStore {
     return file.getKind() == StoredFile.Kind.LFS
         ? source.directory().resolve(file.getSha256() + ".lfs")
         : source.getPackPath(file.getSha256());
-  }
-
-  /** Deletes {@code path} unless it was written or asked for after {@code cutoff}. */
-  void deleteIfUnusedSince(Path path, Instant cutoff) throws IOException {
-    Lock lock = PATH_LOCKS.get(path);
-    lock.lock();
-    try {
-      if (Files.exists(path) && Files.getLastModifiedTime(path).toInstant().isBefore(cutoff)) {
-        Files.delete(path);
-        source.caches().invalidatePack(path);
-      }
-    } finally {
-      lock.unlock();
-    }
   }
 
   /** Returns whether the file reached {@code size}, in which case it is synced. */
@@ -229,20 +207,5 @@ public final class FileStore {
 
   private Path getPartialPath(StoredFile file) {
     return Path.of(getPath(file) + ".partial");
-  }
-
-  /** Restarts the file's grace period, and returns whether it exists. */
-  @CanIgnoreReturnValue
-  private static boolean touch(Path path) throws IOException {
-    Lock lock = PATH_LOCKS.get(path);
-    lock.lock();
-    try {
-      Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
-      return true;
-    } catch (NoSuchFileException _) {
-      return false;
-    } finally {
-      lock.unlock();
-    }
   }
 }

@@ -34,6 +34,7 @@ final class Maintenance implements AutoCloseable {
   private static final Duration REPACK_DELAY = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+  private static final Duration CLEANUP_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_DELAY_AFTER_START = Duration.ofMinutes(10);
   private static final Duration BLOB_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -121,6 +122,14 @@ final class Maintenance implements AutoCloseable {
     Instant cutoff = Instant.now();
     executor.execute(
         () -> tryRun("cleanup of " + project, () -> FileCleanup.deleteOrphans(project, cutoff)));
+  }
+
+  void deferCleanup(ProjectObjects project, Step cleanup) {
+    var _ =
+        executor.schedule(
+            () -> tryRun("cleanup of " + project, cleanup),
+            CLEANUP_DELAY.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   void scheduleRepair(ProjectObjects project) {

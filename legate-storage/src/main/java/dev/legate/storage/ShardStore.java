@@ -25,6 +25,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class ShardStore {
 
   private final List<ProjectExport> exports = new CopyOnWriteArrayList<>();
   private final LogPosition initialPosition;
+  private volatile LongSupplier retainedIndex = () -> Long.MAX_VALUE;
   private volatile ShardKeyspaces keyspaces;
   private volatile LogPosition appliedPosition;
   private volatile LogPosition durablePosition;
@@ -162,6 +164,16 @@ public final class ShardStore {
     return fileReceiver.listProgress();
   }
 
+  /** Defers the deletion of files that were still referenced at the log index {@code index}. */
+  public void retainFilesFrom(LongSupplier index) {
+    retainedIndex = index;
+  }
+
+  /** Returns whether the disk is close to refusing uploads. */
+  public boolean isShortOfSpace() {
+    return resources.disk().getFreeBytes() / 2 < resources.config().minimumFreeBytes();
+  }
+
   /** Deletes the shard's state and files, which leaves it empty. */
   public void destroy() throws IOException {
     switchTo(clearInactiveSlot(), LogPosition.NONE);
@@ -236,6 +248,10 @@ public final class ShardStore {
   Closeable lockWrites() {
     writeLock.lock();
     return writeLock::unlock;
+  }
+
+  long getRetainedIndex() {
+    return retainedIndex.getAsLong();
   }
 
   Closeable suspendFileDeletion() {

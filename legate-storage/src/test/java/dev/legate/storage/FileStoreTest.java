@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import dev.legate.core.proto.Command;
@@ -11,8 +12,11 @@ import dev.legate.storage.io.CorruptDataException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +64,27 @@ class FileStoreTest extends StoreFixture {
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
     FileCleanup.deleteOrphans(node.objects, cutoff);
     assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void defersDeletionWhileAReplicaNeedsTheIndexAndSparesAFileThatIsUsedMeanwhile()
+      throws IOException {
+    FileStore files = node.objects.files();
+    files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
+    Path unused = Files.createFile(files.getPath(FILE).resolveSibling("unused.pack"));
+    AtomicLong retainedIndex = new AtomicLong(node.shard.getAppliedPosition().index());
+    node.shard.retainFilesFrom(retainedIndex::get);
+
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    assertThat(unused).exists();
+    assertThat(files.has(FILE)).isTrue();
+
+    retainedIndex.incrementAndGet();
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(unused));
+    try (var _ = node.shard.suspendFileDeletion()) {
+      assertThat(files.has(FILE)).isTrue();
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.legate.cluster.shard;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The content of one download. It ends normally only if the source sent all of it. */
 final class DownloadStream extends BlockInputStream {
@@ -24,6 +26,7 @@ final class DownloadStream extends BlockInputStream {
   private final RpcStream<DownloadRequest, BytesValue> stream;
   private final DownloadRequest request;
   private final Duration silenceTimeout;
+  private LongAdder byteCounter = new LongAdder();
   private boolean requested;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
 
@@ -56,6 +59,12 @@ final class DownloadStream extends BlockInputStream {
             .build());
   }
 
+  @CanIgnoreReturnValue
+  DownloadStream countBytesIn(LongAdder counter) {
+    byteCounter = counter;
+    return this;
+  }
+
   @Override
   protected int readBlock(byte[] buffer, int offset, int length) throws IOException {
     if (!fillChunk()) {
@@ -63,6 +72,7 @@ final class DownloadStream extends BlockInputStream {
     }
     int count = Math.min(length, chunk.remaining());
     chunk.get(buffer, offset, count);
+    byteCounter.add(count);
     return count;
   }
 

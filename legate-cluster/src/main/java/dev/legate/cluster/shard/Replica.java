@@ -46,6 +46,7 @@ final class Replica implements AutoCloseable {
   private final ShardStore store;
   private final ShardDownloads downloads;
   private final ShardApplier applier;
+  private final RetentionHolds holds;
   private final LogCompactor compactor;
   private final CatalogFollower catalogFollower;
   private final PeriodicTask supervisor;
@@ -72,7 +73,9 @@ final class Replica implements AutoCloseable {
             downloads::ensurePresent,
             context.listeners()::notifyRecords,
             context.meters().counter("legate.cluster.internal.errors")::increment);
-    compactor = new LogCompactor(store, applier, context.config().raftLogRetentionBytes());
+    holds = new RetentionHolds(context, store);
+    store.retainFilesFrom(holds::getFileIndex);
+    compactor = new LogCompactor(store, applier, holds, context.config().raftLogRetentionBytes());
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
     supervisor =
         context.scheduler().createTask("replica-" + shardId, Duration.ZERO, this::supervise);
@@ -92,6 +95,10 @@ final class Replica implements AutoCloseable {
 
   ShardDownloads downloads() {
     return downloads;
+  }
+
+  RetentionHolds holds() {
+    return holds;
   }
 
   LogCompactor compactor() {
@@ -198,6 +205,10 @@ final class Replica implements AutoCloseable {
   private void superviseGroup(ConsensusGroup current) throws IOException {
     Optional<Throwable> failure = current.findFailure();
     if (current.needsSnapshot()) {
+      logger.info(
+          "Shard {} needs a snapshot: {}",
+          shardId,
+          failure.map(Throwable::getMessage).orElse("The leader has purged the next entry"));
       closeGroup();
       rebuildFromSnapshot();
       return;

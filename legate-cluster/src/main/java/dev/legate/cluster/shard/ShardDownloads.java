@@ -2,11 +2,13 @@ package dev.legate.cluster.shard;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.HoldRequest;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ReadLogRequest;
 import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.SnapshotRequiredException;
+import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
@@ -26,15 +28,23 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fetches what a replica lacks from the other nodes of its shard. */
 final class ShardDownloads implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ShardDownloads.class);
+
   private final int shardId;
   private final NodeContext context;
   private final ShardStore store;
   private final GroupClient client;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<DownloadRequest, Future<?>> fileDownloads = new ConcurrentHashMap<>();
+  private final HoldRequester holdRequester =
+      new HoldRequester(this::sendHold, TransferService.DISK_WORK_TIMEOUT);
+  private final LongAdder receivedBytes = new LongAdder();
   private volatile boolean blockingApplier;
 
   ShardDownloads(int shardId, NodeContext context, ShardStore store, GroupClient client) {
@@ -88,12 +98,22 @@ final class ShardDownloads implements AutoCloseable {
   }
 
   void downloadSnapshot(MemberStatus source, ShardApplier applier) throws IOException {
+    holdRequester.beginSnapshot(source.getCommitIndex());
 
     try (InputStream snapshot =
-        DownloadStream.ofSnapshot(context, shardId, source, store.listImportProgress())) {
+        DownloadStream.ofSnapshot(context, shardId, source, store.listImportProgress())
+            .countBytesIn(receivedBytes)) {
       applier.importSnapshot(snapshot);
     }
     context.meters().counter("legate.cluster.snapshots.installed").increment();
+  }
+
+  /** Makes the other nodes retain what {@code applier} needs, for as long as it is lagging. */
+  void updateHold(boolean lagging, ShardApplier applier) {
+    holdRequester.updateHold(
+        lagging,
+        applier.getAppliedPosition().index(),
+        receivedBytes.sum() + applier.getAppliedBytes());
   }
 
   ReadLogResponse readLog(String source, LogPosition after) {
@@ -130,6 +150,23 @@ final class ShardDownloads implements AutoCloseable {
     executor.close();
   }
 
+  /** Asks every holder, because any of them may become the leader. */
+  private void sendHold(long index) {
+    HoldRequest request = HoldRequest.newBuilder().setShardId(shardId).setIndex(index).build();
+    for (String node : listSources(Optional.empty())) {
+      Thread.startVirtualThread(() -> {
+        try {
+          var _ =
+              context
+                  .getChannel(node, NodeContext.CONTROL_CHANNEL)
+                  .call(TransferService.HOLD, request, TransferService.SILENCE_TIMEOUT);
+        } catch (RpcException | RefusedException e) {
+          logger.debug("Shard {}: {} did not take the hold at index {}", shardId, node, index, e);
+        }
+      });
+    }
+  }
+
   private void downloadFile(DownloadRequest request, Optional<String> preferredSource)
       throws IOException {
     StoredFile file = request.getFile();
@@ -141,7 +178,8 @@ final class ShardDownloads implements AutoCloseable {
       if (files.has(file)) {
         return;
       }
-      try (InputStream content = new DownloadStream(context, source, request)) {
+      try (InputStream content =
+          new DownloadStream(context, source, request).countBytesIn(receivedBytes)) {
         files.receive(file, 0, content);
       } catch (NoSuchFileException e) {
         goneAtLeader |= client.findLeader().equals(Optional.of(source));

@@ -109,7 +109,11 @@ public final class ShardRegistry implements AutoCloseable {
     }
   }
 
+  /** Tells the other nodes what the local replicas need, and purges what no node needs here. */
   public void compactLogs() throws IOException {
+    listReplicas()
+        .forEach(
+            replica -> replica.downloads().updateHold(!replica.isServing(), replica.applier()));
     for (Replica replica : listReplicas()) {
       Optional<ConsensusGroup> group = replica.findGroup();
       if (group.isPresent()) {

@@ -10,6 +10,7 @@ import com.google.protobuf.Empty;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.HoldRequest;
 import dev.legate.cluster.proto.ReadLogRequest;
 import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -60,6 +61,10 @@ public final class TransferService {
           ReadLogRequest.getDefaultInstance(),
           ReadLogResponse.getDefaultInstance());
 
+  static final RpcMethod<HoldRequest, Empty> HOLD =
+      RpcMethod.unary(
+          "legate.Cluster/Hold", HoldRequest.getDefaultInstance(), Empty.getDefaultInstance());
+
   /** A peer that sends nothing for this long is paused or cut off. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -80,6 +85,16 @@ public final class TransferService {
     server.registerStream(DOWNLOAD, (_, stream) -> serveDownload(stream));
     server.registerStream(PULL_FILE, this::pullFile);
     server.register(READ_LOG, (_, request) -> readLog(request));
+    server.register(HOLD, this::putHold);
+  }
+
+  private Empty putHold(NodeIdentity caller, HoldRequest request) {
+    shards
+        .get(request.getShardId())
+        .getReplica()
+        .holds()
+        .putHold(caller.node(), request.getIndex());
+    return Empty.getDefaultInstance();
   }
 
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
@@ -132,13 +147,8 @@ public final class TransferService {
   private static void writeSnapshot(
       Replica replica, List<SnapshotFrame.File> receivedFiles, OutputStream output)
       throws IOException {
-    boolean delivered = false;
-    replica.compactor().beginSnapshotTransfer();
     try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
       snapshot.writeTo(output, receivedFiles);
-      delivered = true;
-    } finally {
-      replica.compactor().endSnapshotTransfer(delivered);
     }
   }
 

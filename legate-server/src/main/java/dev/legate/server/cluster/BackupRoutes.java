@@ -4,6 +4,8 @@ import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.backup.BackupSource;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Parameters;
@@ -13,6 +15,8 @@ import dev.legate.storage.FileStore;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +73,22 @@ final class BackupRoutes {
 
   private static void sendContent(RequestContext request, InputStream content) throws IOException {
     try (content) {
+      byte[] firstByte = readFirstByte(content);
       request.http().contentType("application/octet-stream");
-      content.transferTo(request.openBinaryResponse());
+      OutputStream output = request.openBinaryResponse();
+      output.write(firstByte);
+      content.transferTo(output);
+    }
+  }
+
+  /** The first read asks the node that has the content. */
+  private static byte[] readFirstByte(InputStream content) {
+    try {
+      return content.readNBytes(1);
+    } catch (IOException e) {
+      throw new RefusedException(
+          e instanceof NoSuchFileException ? Code.NOT_FOUND : Code.UNAVAILABLE,
+          String.valueOf(e.getMessage()));
     }
   }
 

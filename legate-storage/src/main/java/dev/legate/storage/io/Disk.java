@@ -7,20 +7,28 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Striped;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.admission.Admission;
+import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +42,9 @@ public final class Disk {
   public static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
+
+  /** Makes "check the time, then delete" atomic with respect to a new use of the same file. */
+  private static final Striped<Lock> PATH_LOCKS = Striped.lock(64);
 
   private final Path root;
   private final Cache<Path, Boolean> syncedPaths = Caffeine.newBuilder().maximumSize(4096).build();
@@ -76,7 +87,9 @@ public final class Disk {
   public void publish(Path source, Path target) throws IOException {
     syncedPaths.invalidate(target);
     Files.createDirectories(target.getParent());
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try (var _ = lockPath(target)) {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
     syncParents(target);
   }
 
@@ -129,6 +142,33 @@ public final class Disk {
     }
   }
 
+  /** Marks a file as used now, and returns whether it exists. */
+  @CanIgnoreReturnValue
+  public static boolean touch(Path path) throws IOException {
+    try (var _ = lockPath(path)) {
+      Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  public static Optional<FileTime> findModificationTime(Path path) throws IOException {
+    try {
+      return Optional.of(Files.getLastModifiedTime(path));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Deletes a file unless it has been touched or published again, and returns whether it did. */
+  public static boolean deleteIfUnmodified(Path path, FileTime expectedTime) throws IOException {
+    try (var _ = lockPath(path)) {
+      return findModificationTime(path).equals(Optional.of(expectedTime))
+          && Files.deleteIfExists(path);
+    }
+  }
+
   public static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -143,6 +183,12 @@ public final class Disk {
   /** Like {@link #listDirectory}, without the entry that the root of a new file system has. */
   public static List<Path> listUserFiles(Path directory) throws IOException {
     return listDirectory(directory).stream().filter(path -> !path.endsWith("lost+found")).toList();
+  }
+
+  private static Closeable lockPath(Path path) {
+    Lock lock = PATH_LOCKS.get(path);
+    lock.lock();
+    return lock::unlock;
   }
 
   private static void requireFreeBytes(long freeBytes, long requiredBytes) {
