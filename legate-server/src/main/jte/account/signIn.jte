@@ -8,6 +8,7 @@
     <p class="caption">${page.site()}</p>
     <h1>Sign in to Legate</h1>
   </div>
+  @template.account.outageNotice(page)
   @if(oidcEnabled)
     <a class="button primary" href="${Urls.addParameter("/login/oidc", "return_to", returnUrl)}">Continue with single sign-on</a>
   @endif

@@ -36,10 +36,16 @@
           @endif
           <div class="muted small">
             <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·
+            @if(ref.commit().isPresent())
+              committed @template.ui.time(ref.commit().get().committer().time()) ·
+            @endif
             updated by ${ref.lastUpdate().getUser()} @template.ui.time(Instant.ofEpochMilli(ref.lastUpdate().getTimeMillis()))
             @template.ui.finality(page, ref.isFinal(), ref.lastUpdate().getSequence())
           </div>
         </div>
+        @if(!isDefault && ref.divergence().isPresent())
+          <span class="muted small nowrap">${ref.divergence().get().aheadCount()} ahead, ${ref.divergence().get().behindCount()} behind</span>
+        @endif
         @for(Review review : ref.reviews())
           <a class="badge success" href="${Urls.toReview(project, review.getNumber())}" title="${review.getTitle()}">@template.ui.icon("review") #${review.getNumber()}</a>
         @endfor
@@ -54,6 +60,17 @@
                 <input type="hidden" name="branch" value="${ref.name()}">
                 <input class="grow" name="new_name" value="${ref.name()}" aria-label="New name of ${ref.name()}" required>
                 <button class="button primary">Rename branch</button>
+              `)
+            </div>
+          </details>
+          <details class="menu">
+            <summary class="button small">Delete</summary>
+            <div class="menu-panel form">
+              @template.ui.form(page = page, action = page.projectUrl() + "/branches/delete", layout = "row", requiredSite = ref.owner(), content = @`
+                <input type="hidden" name="branch" value="${ref.name()}">
+                <input type="hidden" name="sha" value="${ref.lastUpdate().getNewId()}">
+                <p class="grow">Delete <span class="ref">${ref.name()}</span>${ref.reviews().isEmpty() ? "" : " and close its reviews"}?</p>
+                <button class="button danger">Delete branch</button>
               `)
             </div>
           </details>

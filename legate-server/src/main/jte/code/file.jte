@@ -32,9 +32,9 @@
         @if(document != null || image)
           <a class="button small" href="${location.getUrl("blob")}${plain ? "" : "?plain=1"}">${plain ? "Preview" : "Source"}</a>
         @endif
-        <a class="button small" href="${location.getUrl("blame")}">Blame</a>
+        <a class="button small" href="${location.getUrl("blame")}" data-keep-lines>Blame</a>
       @endif
-      <a class="button small" href="${Urls.toPath(location.project(), "blob", location.commit().id().name(), entry.path())}">Permalink</a>
+      <a class="button small" href="${Urls.toPath(location.project(), "blob", location.commit().id().name(), entry.path())}" data-keep-lines>Permalink</a>
       <a class="button small" href="${location.getUrl("raw")}">Raw</a>
     </div>
     @if(document != null && !plain)

@@ -35,6 +35,16 @@
     @endfor
   </h1>
   @if(!view.equals("commits"))
+    <form action="${location.getUrl("search", "")}">
+      <input type="search" name="q" value="${page.getParameter("q")}" aria-label="Search in files" placeholder="Search in files">
+    </form>
+    <details class="menu">
+      <summary class="button">Go to file</summary>
+      <div class="menu-panel form stack tight">
+        <input type="search" aria-label="Parts of a path" placeholder="Parts of a path">
+        <ul class="plain-list" data-options="${location.getUrl("file-options", "")}"></ul>
+      </div>
+    </details>
     <a class="button" href="${location.getUrl("commits")}">@template.ui.icon("clock") History</a>
   @endif
   ${actions}

@@ -13,5 +13,9 @@
   @if(error.status() >= 500)
     <p class="muted small">Request ID: <code>${traceId}</code></p>
   @endif
-  <div><a class="button" href="/">Go to the dashboard</a></div>
+  !{boolean isSignIn = (page.path() + "/").startsWith("/login/");}
+  @if(isSignIn)
+    @template.account.outageNotice(page)
+  @endif
+  <div><a class="button" href="${isSignIn ? "/login" : "/"}">${isSignIn ? "Sign in again" : "Go to the dashboard"}</a></div>
 `)

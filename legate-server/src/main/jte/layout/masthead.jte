@@ -12,6 +12,7 @@
       <a href="/projects" data-shortcut="g p" aria-current="${formatCurrent(page.path().equals("/projects"))}">Projects</a>
       @if(page.user().isSiteAdmin())
         <a href="/-/sites" aria-current="${formatCurrent(page.path().equals("/-/sites"))}">Sites</a>
+        <a href="/-/users" aria-current="${formatCurrent(page.path().equals("/-/users"))}">Users</a>
         <a href="/-/audit" aria-current="${formatCurrent(page.path().equals("/-/audit"))}">Audit</a>
       @endif
     </nav>

@@ -14,7 +14,7 @@
       @for(Delivery delivery : deliveries.items())
         !{int status = delivery.getStatusCode();}
         <li>
-          <span class="badge ${delivery.getPending() ? "warning" : status / 100 == 2 ? "success" : "danger"}">${delivery.getPending() ? "queued" : status / 100 == 2 ? "delivered" : "failed"}</span>
+          <span class="badge ${delivery.getPending() ? "warning" : status / 100 == 2 ? "success" : "danger"}">${delivery.getPending() ? (delivery.getAttemptCount() > 0 ? "retrying" : "queued") : status / 100 == 2 ? "delivered" : "failed"}</span>
           <div class="grow">
             <strong>${delivery.getEvent()}</strong> ${delivery.getAction()} ${delivery.getRedelivery() ? "(redelivery)" : ""}
             <div class="muted small">
@@ -24,7 +24,9 @@
               @endif
             </div>
           </div>
-          @template.ui.form(page = page, action = page.projectUrl() + "/settings/hooks/" + hook.getId() + "/deliveries/" + delivery.getId(), content = @`
+          !{String url = page.projectUrl() + "/settings/hooks/" + hook.getId() + "/deliveries/" + delivery.getId();}
+          <a class="button small" href="${url}">Payload</a>
+          @template.ui.form(page = page, action = url, content = @`
             <button class="button small">Redeliver</button>
           `)
         </li>

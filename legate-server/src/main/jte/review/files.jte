@@ -2,11 +2,22 @@
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.review.ReviewContext
 @import dev.legate.server.web.review.RevisionSelection
+@import dev.legate.core.proto.Review
+@import dev.legate.core.review.ReviewStack
+@import java.util.List
 @param Page page
 @param ReviewContext context
 @param RevisionSelection selection
 @param DiffView diff
-@template.review.layout(page = page, context = context, tab = "files", content = @`
+!{List<Review> stack = new ReviewStack(context.reviews()).listAround(context.review());}
+@template.review.layout(page = page, context = context, tab = "files", actions = @`
+  @if(stack.size() > 1)
+    <details class="menu">
+      <summary class="button">Stack of ${stack.size()} @template.ui.icon("chevron")</summary>
+      <div class="menu-panel form stack tight">@template.review.stack(context, stack, "/files")</div>
+    </details>
+  @endif
+`, content = @`
   @if(selection.to() < context.currentRevision())
     <p class="notice warning">This is not the latest revision. <a href="${context.getFilesUrl(selection.to(), context.currentRevision())}">See what changed since</a>.</p>
   @endif

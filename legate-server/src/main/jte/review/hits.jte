@@ -1,8 +1,6 @@
 @import static dev.legate.server.web.page.Formats.formatCount
 @import dev.legate.core.proto.Attention
 @import dev.legate.core.proto.Review
-@import dev.legate.core.proto.Verdict
-@import dev.legate.core.proto.Vote
 @import dev.legate.server.search.ReviewHit
 @import dev.legate.server.search.SearchResult
 @import dev.legate.server.web.page.Page
@@ -36,11 +34,7 @@
           <span class="badge warning">${attention.getReason()}</span>
         @endif
       @endfor
-      @for(Vote vote : review.getVotesList())
-        @if(vote.getVerdict() == Verdict.REQUEST_CHANGES || vote.getRevision() == review.getCurrentRevision().getNumber())
-          <span class="badge ${Mark.of(vote.getVerdict()).tone()}">@template.review.stateIcon(Mark.of(vote.getVerdict())) ${vote.getUser().getLogin()}</span>
-        @endif
-      @endfor
+      @template.review.votes(review)
       @if(commentCount > 0)
         <span class="muted small nowrap" title="${formatCount(commentCount, "comment")}">@template.ui.icon("comment") ${commentCount}</span>
       @endif

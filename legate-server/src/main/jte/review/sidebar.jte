@@ -1,5 +1,4 @@
 @import dev.legate.core.review.ReviewStack
-@import static dev.legate.server.web.page.Formats.formatCurrent
 @import dev.legate.core.proto.Attention
 @import dev.legate.core.proto.Review
 @import dev.legate.core.proto.ReviewUser
@@ -7,7 +6,6 @@
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
 @import dev.legate.server.web.review.ConversationView
-@import dev.legate.server.web.review.Mark
 @import dev.legate.server.web.review.ReviewContext
 @import java.util.List
 @param Page page
@@ -24,15 +22,7 @@
   @endif
   @if(stack.size() > 1)
     <section class="stack tight">
-      <h2 class="caption">Stack, merged from the bottom</h2>
-      <ol class="plain-list review-stack">
-        @for(Review member : stack.reversed())
-          <li aria-current="${formatCurrent(member.getNumber() == review.getNumber())}">
-            @template.review.stateIcon(Mark.of(member))
-            <a href="${Urls.toReview(page.access().project(), member.getNumber())}">#${member.getNumber()} ${member.getTitle()}</a>
-          </li>
-        @endfor
-      </ol>
+      @template.review.stack(context, stack)
     </section>
   @endif
   <section id="reviewers" class="stack tight">
@@ -100,7 +90,9 @@
   </section>
   <section class="stack tight">
     <h2 class="caption">Check out</h2>
-    @template.ui.copyField("git fetch origin pull/" + review.getNumber() + "/head && git checkout FETCH_HEAD")
+    @for(String url : List.of(page.cloneUrl(), page.sshUrl() + page.projectUrl() + ".git"))
+      @template.ui.copyField("git fetch " + url + " pull/" + review.getNumber() + "/head && git checkout FETCH_HEAD")
+    @endfor
   </section>
   @if(context.mayEdit() && review.getState() != Review.State.MERGED)
     <section>

@@ -4,5 +4,6 @@ import "./diff.js";
 import "./editor.js";
 import "./forms.js";
 import "./highlight.js";
+import "./lines.js";
 import "./live.js";
 import "./shortcuts.js";

@@ -16,8 +16,10 @@ import dev.legate.server.web.account.SignInPages;
 import dev.legate.server.web.admin.AuditPages;
 import dev.legate.server.web.admin.SitePages;
 import dev.legate.server.web.admin.StatusHistory;
+import dev.legate.server.web.admin.UserPages;
 import dev.legate.server.web.code.BranchPages;
 import dev.legate.server.web.code.CodeRoutes;
+import dev.legate.server.web.code.CodeSearchPages;
 import dev.legate.server.web.code.CommitPages;
 import dev.legate.server.web.code.TreePages;
 import dev.legate.server.web.diff.DiffPresenter;
@@ -82,6 +84,7 @@ final class WebModule implements AutoCloseable {
     new ReplicationState(cluster, pages).registerRoutes(routes);
     new WebhookPages(webhooks, pages).registerRoutes(routes);
     new LeasePages(cluster, pages).registerRoutes(routes);
+    new UserPages(catalog.catalog(), catalog.suspensions(), pages).registerRoutes(routes);
     new AuditPages(auditLog, pages).registerRoutes(routes);
     new SitePages(cluster, federation, catalog.catalog(), history, pages).registerRoutes(routes);
   }
@@ -110,7 +113,8 @@ final class WebModule implements AutoCloseable {
     BrowseService browse = new BrowseService();
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
-    new BranchPages(new BranchService(cluster, federation), pages).registerRoutes(routes);
+    new BranchPages(new BranchService(cluster, federation), browse, pages).registerRoutes(routes);
+    new CodeSearchPages(browse, pages).registerRoutes(routes);
   }
 
   private void registerReviewPages(Routes routes, ReviewModule reviews) {

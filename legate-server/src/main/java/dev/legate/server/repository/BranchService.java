@@ -7,8 +7,10 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
@@ -20,8 +22,21 @@ import java.io.IOException;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** Renames branches. A renaming is an atomic push, so the rules for both names apply to it. */
+/** Renames and deletes branches. Each is a push, so the rules for pushes apply to it. */
 public record BranchService(SiteLog cluster, Federation federation) {
+  /** Refuses if the branch is no longer at {@code expectedId}. */
+  public void deleteBranch(ProjectAccess access, String name, String expectedId, String requestId) {
+    if (!RefFormat.isObjectId(expectedId)) {
+      throw new RefusedException(Code.INVALID, "\"%s\" is not a commit ID".formatted(expectedId));
+    }
+    new RefWriter(federation)
+        .updateRef(
+            access,
+            requestId,
+            RefUpdate.newBuilder().setName(RefNames.BRANCH_PREFIX + name).setOldId(expectedId),
+            ObjectPayload.getDefaultInstance());
+  }
+
   /** Returns the branch under its new name. */
   @CanIgnoreReturnValue
   public RefState renameBranch(

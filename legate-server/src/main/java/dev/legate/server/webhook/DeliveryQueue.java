@@ -27,7 +27,7 @@ import java.util.Optional;
  * <p>Deliveries complete in order, unless the receiver keeps rejecting one and accepts a later one.
  * The rejected one is then <i>overtaken</i>: it stays pending, but nothing waits for it.
  */
-final class DeliveryQueue {
+public final class DeliveryQueue {
   /** Beyond this count, events wait in the project's log, where they take no extra space. */
   private static final int MAX_PENDING_COUNT = 1000;
 
@@ -39,7 +39,7 @@ final class DeliveryQueue {
   private final String prefix;
   private final ApplicationOrder order;
 
-  record Entry(Delivery delivery, ByteString payload) {}
+  public record Entry(Delivery delivery, ByteString payload) {}
 
   DeliveryQueue(ProjectView project, Webhook hook) {
     this.project = project;

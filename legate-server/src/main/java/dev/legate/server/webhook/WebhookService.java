@@ -25,6 +25,7 @@ import dev.legate.server.catalog.OrganizationService;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Clock;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -246,7 +247,16 @@ public final class WebhookService {
     appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()), requestId);
   }
 
-  DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
+  /** Returns whether the most recent attempt of the hook has failed. */
+  public boolean isFailing(ProjectAccess access, int hookId) {
+    return listDeliveries(access, hookId).stream()
+        .filter(delivery -> delivery.getAttemptCount() > 0)
+        .max(Comparator.comparingLong(Delivery::getAttemptedAtMillis))
+        .filter(delivery -> delivery.getStatusCode() / 100 != 2)
+        .isPresent();
+  }
+
+  public DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
     return readQueue(access, hookId, queue -> queue.findDelivery(deliveryId).map(queue::loadEntry))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));

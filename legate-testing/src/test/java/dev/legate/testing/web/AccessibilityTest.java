@@ -49,10 +49,12 @@ class AccessibilityTest {
                     "/settings/tokens",
                     "/settings/keys",
                     "/-/sites",
+                    "/-/users",
                     "/-/audit"),
                 Stream.of(
                         "",
                         "/blob/main/main.py",
+                        "/search/main?q=e",
                         "/blame/main/main.py",
                         "/commits",
                         "/commit/" + head,

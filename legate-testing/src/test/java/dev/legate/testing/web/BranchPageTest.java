@@ -23,4 +23,22 @@ class BranchPageTest extends ReviewBrowserBase {
         .containsKey("refs/heads/saved")
         .doesNotContainKey("refs/heads/bangalore/saved");
   }
+
+  @Test
+  void deletesBranchOnlyAtTheDisplayedCommit() {
+    StockGit git = review.project().git();
+    Page page = review.openProjectPage("/branches?q=change");
+    git.commitFile("more.txt", "1\n", "Add more");
+    git.run("push", "origin", "HEAD:bangalore/change");
+
+    page.locator("summary:text-is('Delete')").click();
+    Chromium.findButton(page, "Delete branch").click();
+    page.locator("[role=alert]").waitFor();
+    page.reload();
+    assertThat(page.locator(".item-list").innerText()).contains("committed", "2 ahead, 0 behind");
+    page.locator("summary:text-is('Delete')").click();
+    submitForm(page, "Delete branch");
+
+    assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/bangalore/change");
+  }
 }

@@ -42,6 +42,12 @@ class LivePageTest extends ReviewBrowserBase {
     assertThat(branches.locator(".badge.warning:visible"))
         .hasText(new String[] {"read-only now", "pending"});
 
+    Page signIn = review.openPage("");
+    signIn.navigate("/login");
+    fillField(signIn, "Access token", "unknown");
+    findButton(signIn, "Sign in").click();
+    assertThat(signIn.locator("main")).containsText("Use an older token");
+
     cluster.healLink();
     cluster.awaitConvergence();
 

@@ -264,7 +264,13 @@ class ReviewPageTest {
 
     followLink(page, "First step");
     approveReview(page);
+    followLink(page, "Files");
+    page.getByText("Stack of 2").click();
+    assertThat(page.locator(".review-stack li:last-child .badge.success"))
+        .containsText(fixture.reviewer().login());
     awaitPageLoad(page, () -> page.locator(".review-stack a").first().click());
+    assertThat(page.locator("main")).containsText("second.txt");
+    followLink(page, "Conversation");
     approveReview(page);
     submitForm(page, "Merge 2 reviews in order");
 

@@ -62,6 +62,10 @@ class SettingsPageTest {
     submitForm(page, "Add webhook");
     submitForm(page, "Send a ping");
     assertThat(page.locator("#deliveries")).containsText("ping");
+    followLink(page, "Payload");
+    assertThat(page.locator("pre")).containsText("Leases do not expire.");
+    followLink(page, "Webhooks");
+    page.waitForCondition(() -> page.reload().text().contains("failing"));
 
     followLink(page, "Audit log");
     assertThat(page.locator("main")).containsText("ci/lint");
@@ -69,6 +73,22 @@ class SettingsPageTest {
     followLink(page, "General");
     submitForm(page, "Archive project");
     assertThat(api.get(project.apiPath("")).path("archived").asBoolean()).isTrue();
+  }
+
+  @Test
+  void listsSuspendedUsers() {
+    Page page =
+        chromium.openPage(
+            cluster.replica(), cluster.admin(), "/-/users?suspended=on&q=" + user.login());
+    assertThat(page.locator(".item-list")).hasText("No users found.");
+
+    cluster
+        .replica()
+        .api(cluster.admin())
+        .put("/api/legate/v1/local-suspensions/" + user.login(), null);
+    page.reload();
+
+    assertThat(page.locator(".item-list")).containsText("suspended at bangalore");
   }
 
   @Test

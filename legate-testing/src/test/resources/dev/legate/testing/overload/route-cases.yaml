@@ -8,7 +8,7 @@
 #   mayFail     no request needs to succeed; say why
 
 # Writes that would remove what the test uses. Each changes one row of a fixed size.
-- routes: ^DELETE .*\{repo}$|/transfer$|/rename$|settings/(delete|archive)$
+- routes: ^DELETE .*\{repo}$|/transfer$|/rename$|/branches/delete$|settings/(delete|archive)$
   parameters: {repo: [absent]}
   mayFail: true
 - routes: ^(?!GET).*(/(admin|orgs|users|user|authorizations|local-suspensions|deleted-repos|nodes|sites|recovery|lease-defaults|collaborators|organizations|project-moves)\b| /(login|logout|new|settings)|v1/repos$)

@@ -6,6 +6,10 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.browse.BrowseService;
+import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.browse.DivergenceCounter;
+import dev.legate.server.browse.DivergenceCounter.Divergence;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.repository.BranchService;
@@ -14,18 +18,22 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 
 /** The lists of branches and tags, with the site that owns each. */
 public final class BranchPages {
   private final BranchService branchService;
+  private final BrowseService browse;
   private final PageRenderer pages;
 
   /** A branch or a tag. {@code isFinal} tells whether the primary has applied its last update. */
@@ -35,22 +43,35 @@ public final class BranchPages {
       RefHistoryEntry lastUpdate,
       boolean isFinal,
       boolean isProtected,
-      List<Review> reviews) {}
+      List<Review> reviews,
+      Optional<CommitInfo> commit,
+      Optional<Divergence> divergence) {}
 
-  public BranchPages(BranchService branchService, PageRenderer pages) {
+  public BranchPages(BranchService branchService, BrowseService browse, PageRenderer pages) {
+    this.browse = browse;
     this.branchService = branchService;
     this.pages = pages;
   }
 
   public void registerRoutes(CodeRoutes routes) {
-    routes.get("/branches", (request, view, _) -> showRefs(request, view, Constants.R_HEADS));
+    routes.get(
+        "/branches",
+        (request, view, repository) -> showRefs(request, view, repository, Constants.R_HEADS));
     routes
         .routes()
         .post(
             "/{owner}/{repo}/branches/rename",
             AccessRule.project(Permission.WRITE),
             this::renameBranch);
-    routes.get("/tags", (request, view, _) -> showRefs(request, view, Constants.R_TAGS));
+    routes
+        .routes()
+        .post(
+            "/{owner}/{repo}/branches/delete",
+            AccessRule.project(Permission.WRITE),
+            this::deleteBranch);
+    routes.get(
+        "/tags",
+        (request, view, repository) -> showRefs(request, view, repository, Constants.R_TAGS));
     routes.get("/branch-options", (request, view, _) -> showOptions(request, view));
   }
 
@@ -64,10 +85,44 @@ public final class BranchPages {
     pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
   }
 
-  private void showRefs(RequestContext request, ProjectView view, String prefix) {
-    Slice<RefRow> rows = findRefs(request, view, prefix).map(ref -> createRow(view, ref));
+  private void deleteBranch(RequestContext request) {
+    Form form = Form.fromBody(request);
+    branchService.deleteBranch(
+        request.access(), form.get("branch"), form.get("sha"), request.requestId());
+    pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
+  }
+
+  private void showRefs(
+      RequestContext request, ProjectView view, Repository repository, String prefix)
+      throws IOException {
+    Slice<RefState> refs = findRefs(request, view, prefix);
+    String baseId =
+        view.refs().getObjectId(Constants.R_HEADS + request.access().project().getDefaultBranch());
+    List<RefRow> rows = new ArrayList<>();
+    try (var counter = new DivergenceCounter(repository)) {
+      for (RefState ref : refs.items()) {
+        Optional<CommitInfo> commit =
+            browse.findCommit(repository, ObjectId.fromString(ref.getObjectId()));
+        boolean isCompared =
+            prefix.equals(Constants.R_HEADS) && !baseId.isEmpty() && commit.isPresent();
+        rows.add(
+            createRow(
+                view,
+                ref,
+                commit,
+                isCompared
+                    ? counter.countCommits(ObjectId.fromString(baseId), commit.get().id())
+                    : Optional.empty()));
+      }
+    }
     pages.render(
-        request, "code/branches", Map.of("refs", rows, "tags", prefix.equals(Constants.R_TAGS)));
+        request,
+        "code/branches",
+        Map.of(
+            "refs",
+            Slice.of(request, rows, refs.hasNext()),
+            "tags",
+            prefix.equals(Constants.R_TAGS)));
   }
 
   private void showOptions(RequestContext request, ProjectView view) {
@@ -106,7 +161,11 @@ public final class BranchPages {
     return Slice.of(request, best.stream());
   }
 
-  private static RefRow createRow(ProjectView view, RefState ref) {
+  private static RefRow createRow(
+      ProjectView view,
+      RefState ref,
+      Optional<CommitInfo> commit,
+      Optional<Divergence> divergence) {
     String name = Repository.shortenRefName(ref.getName());
     RefHistoryEntry update = view.refs().listHistory(ref.getName(), ref.getVersion(), 1).getFirst();
     return new RefRow(
@@ -117,6 +176,8 @@ public final class BranchPages {
         view.isProtected(ref.getName()),
         ref.getName().startsWith(Constants.R_HEADS)
             ? new ReviewView(view).listOpenBySource(name)
-            : List.of());
+            : List.of(),
+        commit,
+        divergence);
   }
 }

@@ -14,6 +14,9 @@ import org.commonmark.node.Text;
 final class LinkRewriter extends AbstractVisitor {
   private static final Pattern EXTERNAL_URL = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*:|//");
 
+  /** Heading IDs are in lower case, so {@code #L1} names a line. */
+  private static final Pattern HEADING_FRAGMENT = Pattern.compile("#(?!L\\d|$)");
+
   private final RenderBudget budget;
   private final String linkRootUrl;
   private final String imageRootUrl;
@@ -31,10 +34,10 @@ final class LinkRewriter extends AbstractVisitor {
     String destination = link.getDestination();
     // Any number of links can share one long definition.
     budget.chargeCharacters(destination.length());
-    if (destination.startsWith("#")) {
-      link.setDestination("#" + Markdown.HEADING_ID_PREFIX + destination.substring(1));
-    } else if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
-      link.setDestination(resolvePath(linkRootUrl, destination));
+    if (!EXTERNAL_URL.matcher(destination).lookingAt()) {
+      String target =
+          HEADING_FRAGMENT.matcher(destination).replaceFirst("#" + Markdown.HEADING_ID_PREFIX);
+      link.setDestination(target.startsWith("#") ? target : resolvePath(linkRootUrl, target));
     }
     visitChildren(link);
   }

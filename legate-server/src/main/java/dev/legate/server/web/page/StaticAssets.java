@@ -37,6 +37,7 @@ public final class StaticAssets {
           "js/forms.js",
           "js/highlight-worker.js",
           "js/highlight.js",
+          "js/lines.js",
           "js/live.js",
           "js/main.js",
           "js/shortcuts.js",

@@ -3,17 +3,21 @@ package dev.legate.server.web.project;
 import static dev.legate.server.web.project.SettingsPages.RULE;
 import static dev.legate.server.web.project.SettingsPages.getSettingsUrl;
 
+import com.google.common.collect.Maps;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
+import dev.legate.server.webhook.DeliveryQueue;
 import dev.legate.server.webhook.WebhookService;
 import dev.legate.server.webhook.WebhookService.Settings;
 import dev.legate.server.webhook.WebhookService.Target;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import java.io.IOException;
 import java.util.Map;
 
 /** A project's webhooks at this site, with their deliveries. */
@@ -35,12 +39,16 @@ public final class WebhookPages {
     routes.post(PATH + "/{hook}", RULE, this::updateHook);
     routes.post(PATH + "/{hook}/delete", RULE, this::deleteHook);
     routes.post(PATH + "/{hook}/ping", RULE, this::sendPing);
+    routes.get(PATH + "/{hook}/deliveries/{delivery}", RULE, this::showDelivery);
     routes.post(PATH + "/{hook}/deliveries/{delivery}", RULE, this::redeliver);
   }
 
   private void showHooks(RequestContext request) {
-    pages.render(
-        request, "project/hooks", Map.of("hooks", webhooks.listHooks(Target.of(request.access()))));
+    Map<Webhook, Boolean> failingByHook =
+        Maps.toMap(
+            webhooks.listHooks(Target.of(request.access())),
+            hook -> hook.getActive() && webhooks.isFailing(request.access(), hook.getId()));
+    pages.render(request, "project/hooks", Map.of("failingByHook", failingByHook));
   }
 
   private void showHook(RequestContext request) {
@@ -48,6 +56,17 @@ public final class WebhookPages {
     Slice<Delivery> deliveries =
         Slice.of(request, webhooks.listDeliveries(request.access(), hook.getId()).stream());
     pages.render(request, "project/hook", Map.of("hook", hook, "deliveries", deliveries));
+  }
+
+  private void showDelivery(RequestContext request) throws IOException {
+    DeliveryQueue.Entry entry =
+        webhooks.getDelivery(
+            request.access(), getHookId(request), request.pathParamAsLong("delivery"));
+    String payload = Json.MAPPER.readTree(entry.payload().newInput()).toPrettyString();
+    pages.render(
+        request,
+        "project/delivery",
+        Map.of("hookId", getHookId(request), "delivery", entry.delivery(), "payload", payload));
   }
 
   private void createHook(RequestContext request) {

@@ -73,6 +73,14 @@ class MarkdownTest {
   }
 
   @Test
+  void linksToHeadingsAndLinesOfOtherFiles() {
+    String source = "[a](a.md#setup) [b](B.java#L3-L7) [c](https://example.com/#top)";
+
+    assertThat(toHtml(Markdown.renderDocument(source, "/blob", "/raw", "")))
+        .contains("/blob/a.md#heading-setup", "/blob/B.java#L3-L7", "https://example.com/#top");
+  }
+
+  @Test
   void rendersDeeplyNestedInput() {
     assertThat(renderComment(">".repeat(30_000) + "block")).contains("block");
     assertThat(renderComment("*".repeat(30_000) + "inline" + "*".repeat(30_000)))

@@ -1,0 +1,64 @@
+package dev.legate.testing.web;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static dev.legate.testing.web.Chromium.awaitPageLoad;
+import static dev.legate.testing.web.Chromium.fillField;
+import static dev.legate.testing.web.Chromium.findField;
+import static dev.legate.testing.web.Chromium.followLink;
+
+import com.microsoft.playwright.Locator.ClickOptions;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.KeyboardModifier;
+import dev.legate.testing.client.StockGit;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class CodeNavigationTest extends ReviewBrowserBase {
+  @Test
+  void findsFileAndLinksToRangeOfLines() {
+    Page page = review.openProjectPage("/tree/bangalore/change");
+
+    page.getByText("Go to file").click();
+    fillField(page, "Parts of a path", "TXT lin");
+    assertThat(page.locator("[data-options*=file-options] a")).hasText(new String[] {"lines.txt"});
+    followLink(page, "lines.txt");
+    page.locator("#L4 a").click();
+    page.locator("#L2 a").click(new ClickOptions().setModifiers(List.of(KeyboardModifier.SHIFT)));
+    followLink(page, "Permalink");
+
+    assertThat(page).hasURL(Pattern.compile(review.headId() + "/lines.txt#L2-L4$"));
+    assertThat(page.locator(".linked .code")).hasText(new String[] {"b", "c", "d"});
+  }
+
+  @Test
+  void searchesTextFiles() {
+    StockGit git = review.project().git();
+    git.commitFile("src/menu.txt", "tea\r\n<b>Café</b>\r\n", "Add a menu");
+    git.commitFile("binary", "café\0", "Add a binary file");
+    git.commitFile("many.txt", "again\n".repeat(600), "Add many matches");
+    review.project().pushMain();
+    Page page = review.openProjectPage("");
+
+    fillField(page, "Search in files", "CAFÉ");
+    awaitPageLoad(page, () -> findField(page, "Search in files").press("Enter"));
+    assertThat(page.locator(".code")).hasText(new String[] {"<b>Café</b>"});
+    followLink(page, "2");
+    assertThat(page.locator(".linked .code")).hasText("<b>Café</b>");
+
+    page.navigate(review.project().getPath("/search/main?q=again"));
+    assertThat(page.locator(".code")).hasCount(500);
+    assertThat(page.locator("main")).containsText("matches may be missing");
+  }
+
+  @Test
+  void showsCommitLinkInBlameBesideLongAuthorName() {
+    StockGit git = review.project().git();
+    git.run("commit", "--amend", "--no-edit", "--author", "Long ".repeat(30) + "<a@example.com>");
+    review.project().pushMain();
+
+    Page page = review.openProjectPage("/blame/main/lines.txt");
+
+    assertThat(page.locator(".blame a")).isInViewport();
+  }
+}
