@@ -20,6 +20,7 @@ import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.Records;
 import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -143,6 +144,25 @@ public final class CommandContext {
     if (!owner.equals(site())) {
       throw RefusedException.forOtherOwner(name, owner);
     }
+  }
+
+  /**
+   * Always refuses: as {@code evaluation} would if this site owned {@code scopes}, or else by
+   * asking for them. A command that cannot succeed thus borrows nothing.
+   */
+  public void requestLeases(List<String> scopes, Runnable evaluation) {
+    scopes.forEach(scope -> LeaseView.assumeOwner(changes.tables(), scope, site()));
+    List<String> requiredScopes = new ArrayList<>(scopes);
+    try {
+      evaluation.run();
+    } catch (RefusedException e) {
+      if (e.getCode() != Code.LEASE_REQUIRED) {
+        throw e;
+      }
+      requiredScopes.addAll(e.getRefusal().getRequiredScopesList());
+    }
+    throw RefusedException.forRequiredLeases(
+        requiredScopes, "another site owns %s".formatted(scopes.getFirst()));
   }
 
   /** Refuses with {@code NOT_OWNER} unless this site is the primary. */

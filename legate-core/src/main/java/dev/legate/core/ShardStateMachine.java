@@ -7,6 +7,7 @@ import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Delegations;
+import dev.legate.core.lease.TemporaryRows;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.ApplyRecord;
@@ -59,7 +60,7 @@ public final class ShardStateMachine {
         command.hasPush() || command.hasReview() || command.hasCatalog() || command.hasProtect();
     WriteBuffer transaction = new WriteBuffer(limited ? new LimitedReader(buffer) : buffer);
     try {
-      Outcome outcome = endReviewLoans(transaction, command, evaluate(transaction, command));
+      Outcome outcome = endLoans(transaction, command, evaluate(transaction, command));
       transaction.writeTo(buffer);
       return outcome;
     } catch (RefusedException e) {
@@ -196,12 +197,17 @@ public final class ShardStateMachine {
     return accept(records, outcome.storesObjects());
   }
 
-  /** Adds a record for each review that {@code outcome} has reunited with its source branch. */
-  private Outcome endReviewLoans(WriteBuffer buffer, Command command, Outcome outcome) {
+  /** Adds records that reunite returned reviews and scopes with what they were separated from. */
+  private Outcome endLoans(WriteBuffer buffer, Command command, Outcome outcome) {
     boolean changesOwners =
         outcome.records().stream()
             .flatMap(logged -> logged.record().getChangesList().stream())
-            .anyMatch(change -> change.hasLease() || change.hasSite() || change.hasEarlyRecord());
+            .anyMatch(change ->
+                change.hasLease()
+                    || change.hasPin()
+                    || change.hasProtection()
+                    || change.hasSite()
+                    || change.hasEarlyRecord());
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     ProjectView view = new ProjectView(tables, site);
     // Both a recovery and a reopening end with a change of a site.
@@ -217,6 +223,13 @@ public final class ShardStateMachine {
               .build();
       records.addAll(
           runHandler(tables, response, context -> ReviewLoans.endLoan(context, review)).records());
+    }
+    List<String> scopes = TemporaryRows.listReturnedScopes(view);
+    if (!scopes.isEmpty()) {
+      Command response = newResponse(command, timeMillis).build();
+      records.addAll(
+          runHandler(tables, response, context -> TemporaryRows.deleteRows(context, scopes))
+              .records());
     }
     return new Outcome(outcome.result(), records, outcome.storesObjects());
   }

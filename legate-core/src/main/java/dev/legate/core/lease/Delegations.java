@@ -98,11 +98,13 @@ public final class Delegations {
     long version = context.command().getDelegationVersion();
     int incarnation = context.command().getIncarnation();
     Tables project = context.view().tables();
-    if (version > 0
-        && version
-            < Math.max(
-                getFence(project, incarnation),
-                getFence(new Tables(project.reader(), ShardView.SHARD_TABLES_ID), incarnation))) {
+    if (version == 0) {
+      return;
+    }
+    Tables shard = new Tables(project.reader(), ShardView.SHARD_TABLES_ID);
+    if (version < Math.max(getFence(project, incarnation), getFence(shard, incarnation))
+        || context.command().getDeletedLeaseCount()
+            < context.view().state().getDeletedLeaseCount()) {
       throw new RefusedException(
           Refusal.newBuilder()
               .setCode(Code.LEASE_REQUIRED)

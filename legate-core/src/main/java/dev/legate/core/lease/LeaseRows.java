@@ -19,6 +19,15 @@ public final class LeaseRows {
     setRow(context, Lease.newBuilder().setScope(scope).setSite(site));
   }
 
+  /**
+   * Gives a new branch a permanent row, without which it would move with an enclosing scope. {@code
+   * homeSite} is empty unless the name is on loan.
+   */
+  public static void setBranchRow(CommandContext context, String name, String homeSite) {
+    setRow(
+        context, Lease.newBuilder().setScope(name).setSite(context.site()).setHomeSite(homeSite));
+  }
+
   static void setRow(CommandContext context, Lease.Builder row) {
     long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
     context.emit(
@@ -56,17 +65,36 @@ public final class LeaseRows {
         origin,
         row.getScope(),
         row.getSite());
-    context.tables().put(LeaseView.ROWS, Key.of(row.getScope()), row);
-    if (!row.getHomeSite().isEmpty()) {
-      context.tables().put(LeaseView.LOANS, Key.of(row.getScope()), row.getScope());
-    } else if (!current.getHomeSite().isEmpty()) {
-      context.tables().delete(LeaseView.LOANS, Key.of(row.getScope()));
+    Key key = Key.of(row.getScope());
+    if (row.getDeleted()) {
+      checkInvariant(
+          current.getTemporary() && current.getScope().equals(row.getScope()),
+          "%s deleted the row of %s, which is not temporary",
+          origin,
+          row.getScope());
+      deleteRow(context, row.getScope());
+      context.updateCounters(state -> state.setDeletedLeaseCount(state.getDeletedLeaseCount() + 1));
+      return;
     }
+    context.tables().put(LeaseView.ROWS, key, row);
+    if (isIndexedAsLoan(row)) {
+      context.tables().put(LeaseView.LOANS, key, row.getScope());
+    } else if (isIndexedAsLoan(current)) {
+      context.tables().delete(LeaseView.LOANS, key);
+    }
+  }
+
+  static boolean isIndexedAsLoan(Lease row) {
+    return !row.getHomeSite().isEmpty() || row.getTemporary();
   }
 
   /** Removes the row of a review that follows its source branch's lease again. */
   public static void deleteReviewRow(ChangeContext context, int number) {
-    Key key = Key.of(Scopes.ofReview(number));
+    deleteRow(context, Scopes.ofReview(number));
+  }
+
+  private static void deleteRow(ChangeContext context, String scope) {
+    Key key = Key.of(scope);
     context.tables().delete(LeaseView.ROWS, key);
     context.tables().delete(LeaseView.LOANS, key);
   }

@@ -21,7 +21,7 @@ public final class LeaseView {
   static final Table<Lease> ROWS = Table.ofMessages(0x05, Lease.parser()).asPermissions();
   static final Table<LeasePin> PINS = Table.ofMessages(0x06, LeasePin.parser());
 
-  /** The scopes whose row has a home site. */
+  /** The scopes whose row has a home site or is temporary. */
   static final Table<String> LOANS = Table.ofStrings(0x10);
 
   private final Tables tables;
@@ -35,6 +35,17 @@ public final class LeaseView {
   /** Returns the site that owns a ref name or scope, whether or not the ref exists. */
   public String getOwner(String name) {
     return findLongestMatch(name).getSite();
+  }
+
+  /** Returns the site that would own {@code scope} if it had no row. */
+  String getEnclosingOwner(String scope) {
+    List<String> scopes = Scopes.listSelfAndAncestors(scope);
+    return scopes.size() > 1 ? getOwner(scopes.get(1)) : state.getPrimary();
+  }
+
+  /** Makes {@code site} the owner of {@code scope}, in tables that the caller will discard. */
+  public static void assumeOwner(MutableTables tables, String scope, String site) {
+    tables.put(ROWS, Key.of(scope), Lease.newBuilder().setScope(scope).setSite(site).build());
   }
 
   /** Returns the row that decides {@code name}; without one, the primary with an empty scope. */
@@ -62,7 +73,13 @@ public final class LeaseView {
 
   /** Returns the row of exactly this scope. */
   public Optional<Lease> findRow(String scope) {
-    return tables.find(ROWS, Key.of(scope)).map(this::resolveOwner);
+    Optional<Lease> row = tables.find(ROWS, Key.of(scope)).map(this::resolveOwner);
+    // A call that reads a temporary row must not overtake the records that lead to its deletion.
+    if (row.isPresent() && row.get().getTemporary()) {
+      var _ = getEnclosingOwner(scope);
+      var _ = findExactPin(scope);
+    }
+    return row;
   }
 
   public List<Lease> listRowsBelow(String scope) {

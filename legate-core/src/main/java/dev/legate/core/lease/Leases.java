@@ -34,6 +34,7 @@ public final class Leases {
     boolean granted =
         current.getSite().equals(site)
             && current.getHomeSite().isEmpty()
+            && !current.getTemporary()
             && (current.getScope().equals(scope) || !site.equals(context.site()));
     if (!granted) {
       requireTransferable(view, scope, site);
@@ -111,12 +112,20 @@ public final class Leases {
         .ifPresent(review -> ReviewLoans.startLoan(context, review));
     String homeSite =
         context.view().leases().findLoan(scope).map(Lease::getHomeSite).orElse(context.site());
+    boolean temporary =
+        context
+            .view()
+            .leases()
+            .findRow(scope)
+            .map(Lease::getTemporary)
+            .orElse(!Scopes.isReview(scope));
     LeaseRows.setRow(
         context,
         Lease.newBuilder()
             .setScope(scope)
             .setSite(site)
-            .setHomeSite(homeSite.equals(site) ? "" : homeSite));
+            .setHomeSite(homeSite.equals(site) ? "" : homeSite)
+            .setTemporary(temporary));
   }
 
   private static void requireTransferable(ProjectView view, String scope, String site) {

@@ -61,13 +61,17 @@ public final class Placement {
       return Optional.of(new Move(scope, owner, primary))
           .filter(_ -> !owner.equals(primary) && !ScopeQueries.isSiteScope(view, scope));
     }
-    Optional<String> homeSite = view.leases().findLoan(scope).map(Lease::getHomeSite);
+    if (followsEnclosingScope(view, scope)) {
+      return Optional.of(new Move(scope, owner, view.leases().getEnclosingOwner(scope)))
+          .filter(move -> !move.target().equals(owner));
+    }
+    Optional<Lease> loan = view.leases().findRow(scope).filter(LeaseRows::isIndexedAsLoan);
     return view.leases()
         .findExactPin(scope)
         .map(LeasePin::getSite)
-        .or(() -> homeSite)
+        .or(() -> loan.map(Lease::getHomeSite))
         .map(site -> view.findSite(site).map(SiteState::getRetired).orElse(true) ? primary : site)
-        .filter(target -> !target.equals(owner) || homeSite.isPresent())
+        .filter(target -> !target.equals(owner) || loan.isPresent())
         .map(target -> new Move(scope, owner, target));
   }
 
@@ -80,9 +84,19 @@ public final class Placement {
     if (!context.view().isPrimary()) {
       Leases.release(context, scope);
     } else if (move.get().owner().equals(context.site())) {
-      LeaseRows.setRow(context, scope, move.get().target());
+      LeaseRows.setRow(
+          context,
+          Lease.newBuilder()
+              .setScope(scope)
+              .setSite(move.get().target())
+              .setTemporary(followsEnclosingScope(context.view(), scope)));
     } else {
       Leases.recall(context, scope);
     }
+  }
+
+  private static boolean followsEnclosingScope(ProjectView view, String scope) {
+    return view.leases().findRow(scope).filter(Lease::getTemporary).isPresent()
+        && view.leases().findExactPin(scope).isEmpty();
   }
 }

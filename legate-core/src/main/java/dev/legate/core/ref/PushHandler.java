@@ -43,6 +43,10 @@ public final class PushHandler {
           requireWritableName(context.view(), update.getName(), push.getImported());
         });
     requireSingleOwner(context, push);
+    handleUpdates(context, push);
+  }
+
+  private static void handleUpdates(CommandContext context, Push push) {
     // Deletions go first, so that one push can replace "a" with "a/b".
     checkEach(
         push.getUpdatesList().stream()
@@ -147,8 +151,7 @@ public final class PushHandler {
     }
     List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
     if (!branches.isEmpty()) {
-      throw RefusedException.forRequiredLeases(
-          branches, "another site owns %s".formatted(branches.getFirst()));
+      context.requestLeases(branches, () -> handleUpdates(context, context.command().getPush()));
     }
   }
 
@@ -168,6 +171,10 @@ public final class PushHandler {
       } catch (RefusedException e) {
         causes.add(e.getRefusal().toBuilder().setSubject(update.getName()).build());
       }
+    }
+    // Borrowing is pointless while another ref is refused for good.
+    if (causes.stream().anyMatch(cause -> cause.getCode() != Code.LEASE_REQUIRED)) {
+      causes.removeIf(cause -> cause.getCode() == Code.LEASE_REQUIRED);
     }
     if (!causes.isEmpty()) {
       throw new RefusedException(causes.getFirst().toBuilder().addAllCauses(causes).build());

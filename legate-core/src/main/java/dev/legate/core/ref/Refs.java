@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -60,10 +61,17 @@ public final class Refs {
                     .setNewId(newId)
                     .setVersion(current.getVersion() + 1)
                     .setLeaseEpoch(lease.getEpoch())));
-    // Without a row of its own, the branch would move silently with an enclosing scope.
-    if (RefNames.isBranch(name) && !lease.getScope().equals(name)) {
-      LeaseRows.setRow(context, name, context.site());
+    if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
+      LeaseRows.setBranchRow(context, name, findLender(context.view(), lease));
     }
+  }
+
+  /** A scope that a protection rule keeps at the primary counts as the primary's own. */
+  private static String findLender(ProjectView view, Lease lease) {
+    return lease.getHomeSite().isEmpty()
+            || Protection.findPatternBlockingGrant(view, lease.getScope()).isPresent()
+        ? ""
+        : lease.getHomeSite();
   }
 
   public static void apply(ChangeContext context, RefChange change) {

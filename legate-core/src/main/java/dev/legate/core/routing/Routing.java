@@ -16,10 +16,13 @@ import dev.legate.core.routing.RoutingStep.Perform;
 import dev.legate.core.routing.RoutingStep.Prepare;
 import dev.legate.core.routing.RoutingStep.ReadProgress;
 import dev.legate.core.routing.RoutingStep.RequireLink;
+import dev.legate.core.routing.RoutingStep.ReturnLeases;
 import dev.legate.core.routing.RoutingStep.Send;
 import dev.legate.core.routing.RoutingStep.Submit;
 import dev.legate.core.routing.RoutingStep.Unknown;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -45,6 +48,7 @@ public final class Routing {
   }
 
   private final Environment environment;
+  private final Set<String> borrowedScopes = new LinkedHashSet<>();
   private Command command;
   private int roundCount;
 
@@ -82,12 +86,29 @@ public final class Routing {
 
   /** Answers with {@code result}, unless it is a refusal that another attempt contradicts. */
   public RoutingStep answer(CommandResult result) {
+    // A push returns its loans in its own record, which must not wait behind a backlog.
+    if (!borrowedScopes.isEmpty() && (result.hasRefusal() || command.hasPush())) {
+      return returnLeases(result);
+    }
     // A push is closed as a whole, and the calling site speaks for its own attempts.
     return result.hasRefusal()
             && RepeatableIds.isRepeatable(command.getRequestId())
             && command.getAttemptId().isEmpty()
         ? settleAttempt(result)
         : new Answer(result);
+  }
+
+  private RoutingStep returnLeases(CommandResult result) {
+    List<String> scopes = List.copyOf(borrowedScopes);
+    borrowedScopes.clear();
+    return new Perform(
+        new ReturnLeases(scopes),
+        returned ->
+            returned.hasRefusal() && result.hasRefusal()
+                ? new Unknown(
+                    "%s is still on loan: %s"
+                        .formatted(scopes.getFirst(), returned.getRefusal().getMessage()))
+                : answer(result));
   }
 
   private RoutingStep startRound(RoutingStep first) {
@@ -129,11 +150,17 @@ public final class Routing {
       case NOT_OWNER -> canForward(refusal.getOwner()) ? forward(refusal) : answer(result);
       case ATTEMPT_UNANSWERED -> cancelAttempt(refusal, this::executeCommand);
       case LEASE_REQUIRED, PROJECT_UNKNOWN, NUMBERS_EXHAUSTED, PRUNE_EPOCH_CHANGED ->
-          new Perform(
-              new Prepare(refusal),
-              prepared -> prepared.hasRefusal() ? answer(prepared) : executeCommand());
+          new Perform(new Prepare(refusal), prepared -> handlePreparation(refusal, prepared));
       default -> answer(result);
     };
+  }
+
+  private RoutingStep handlePreparation(Refusal cause, CommandResult prepared) {
+    if (prepared.hasRefusal()) {
+      return answer(prepared);
+    }
+    borrowedScopes.addAll(cause.getRequiredScopesList());
+    return executeCommand();
   }
 
   /** A forwarded command never goes back towards its sender, which follows the handoff itself. */

@@ -4,6 +4,7 @@ import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import java.util.List;
 import java.util.function.Function;
 
 /** What a {@link Routing} does next. */
@@ -26,8 +27,13 @@ public sealed interface RoutingStep {
   /** Commits {@code command} at this site. */
   record Submit(Command command) implements Action {}
 
-  /** Removes the cause of {@code refusal}, such as a missing lease. */
+  /**
+   * Removes the cause of {@code refusal}, such as a missing lease. It refuses only without effect.
+   */
   record Prepare(Refusal refusal) implements Action {}
+
+  /** Ends the loans of {@code scopes}, and refuses unless their owners confirm that. */
+  record ReturnLeases(List<String> scopes) implements Action {}
 
   /** Refuses unless this site is connected to the owner that {@code notOwner} names. */
   record RequireLink(Refusal notOwner) implements Action {}

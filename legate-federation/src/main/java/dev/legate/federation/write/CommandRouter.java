@@ -6,7 +6,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -32,8 +31,6 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
-import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -53,6 +50,7 @@ public final class CommandRouter {
   private final SiteTransport transport;
   private final Forwarder forwarder;
   private final LeaseSteps leaseSteps;
+  private final LeaseLoans loans;
   private final ProjectInitializer initializer;
   private final SiteCalls calls;
   private final NodeEnvironment environment;
@@ -78,6 +76,7 @@ public final class CommandRouter {
     this.transport = transport;
     this.forwarder = new Forwarder(site, cluster, calls);
     this.leaseSteps = leaseSteps;
+    this.loans = new LeaseLoans(site, cluster, calls, leaseSteps, this::execute);
     this.initializer = initializer;
     this.calls = calls;
     this.environment = new NodeEnvironment(site, links);
@@ -113,9 +112,7 @@ public final class CommandRouter {
 
   /** See {@link dev.legate.federation.Federation#borrowLease}. */
   public void borrowLease(long projectId, String scope) {
-    Lease.Builder lease = Lease.newBuilder().setScope(scope).setSite(site.name());
-    Command command = Command.newBuilder().setProjectId(projectId).setLendLease(lease).build();
-    Preparation.run(() -> requireAccepted(execute(command)));
+    Preparation.run(() -> requireAccepted(loans.requestLoan(projectId, scope)));
   }
 
   /**
@@ -190,6 +187,9 @@ public final class CommandRouter {
         case RoutingStep.ReadProgress read ->
             result = readProgress(routing.getCommand(), read.linearizable());
         case RoutingStep.Prepare prepare -> prepareCommand(routing, prepare.refusal());
+        case RoutingStep.ReturnLeases loan ->
+            Preparation.run(
+                () -> loans.returnAll(routing.getCommand().getProjectId(), loan.scopes()));
         case RoutingStep.RequireLink link -> requireLink(link.notOwner());
         case RoutingStep.Cancel cancel ->
             cancelAttempt(routing.getCommand().getProjectId(), cancel);
@@ -219,7 +219,7 @@ public final class CommandRouter {
   private void prepareCommand(Routing routing, Refusal refusal) {
     Command command = routing.getCommand();
     switch (refusal.getCode()) {
-      case LEASE_REQUIRED -> acquireScopes(command, refusal.getRequiredScopesList());
+      case LEASE_REQUIRED -> loans.borrowAll(command, refusal.getRequiredScopesList());
       case PROJECT_UNKNOWN ->
           Preparation.run(() -> initializer.initializeProject(command.getProjectId()));
       case PRUNE_EPOCH_CHANGED -> routing.replaceObjects(revalidateObjects(command, refusal));
@@ -275,28 +275,6 @@ public final class CommandRouter {
         .toBuilder()
         .addAllCauses(notOwner.getCausesList().stream().map(this::toDisconnected).toList())
         .build();
-  }
-
-  private void acquireScopes(Command command, List<String> scopes) {
-    long projectId = command.getProjectId();
-    if (!site.topology().isPrimary()) {
-      Parallel.runAll(scopes, scope -> borrowLease(projectId, scope));
-      return;
-    }
-    leaseSteps.probePeer(projectId, command.getGrantLease().getSite(), scopes);
-    Map<String, List<String>> scopesByOwner = leaseSteps.prepareRecall(projectId, scopes);
-    try {
-      Preparation.run(() -> leaseSteps.recallAll(projectId, scopesByOwner));
-    } catch (RefusedException e) {
-      // The scopes will return, but their move is a part of what these commands ask for.
-      if (command.hasGrantLease() || command.hasProtect()) {
-        throw new OutcomeUnknownException(
-            "%s was recalled, but its release has not arrived: %s"
-                .formatted(scopes.getFirst(), e.getMessage()),
-            e);
-      }
-      throw e;
-    }
   }
 
   private ObjectPayload revalidateObjects(Command command, Refusal refusal) {

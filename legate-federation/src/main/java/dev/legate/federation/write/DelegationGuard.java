@@ -68,12 +68,17 @@ final class DelegationGuard {
     }
     Deadline deadline = Deadline.after(config.progressTimeout());
     do {
-      // Read first, because the catalog may advance during the check.
+      // Read first, because the catalog and the project may advance during the check.
+      long deletedLeaseCount =
+          cluster.readStale(projectId, view -> view.state().getDeletedLeaseCount());
       long version = site.catalog().getVersion();
       List<Delegation> unclaimed =
           cluster.readStale(projectId, view -> readDelegations().listUnclaimed(view, command));
       if (unclaimed.isEmpty()) {
-        return command.toBuilder().setDelegationVersion(version).build();
+        return command.toBuilder()
+            .setDelegationVersion(version)
+            .setDeletedLeaseCount(deletedLeaseCount)
+            .build();
       }
       Multimaps.index(unclaimed, this::getDecidingSite)
           .asMap()
@@ -141,6 +146,8 @@ final class DelegationGuard {
         cluster.submit(
             site.newCommand(projectId)
                 .setDelegationVersion(version)
+                // A claim reads the rows itself.
+                .setDeletedLeaseCount(Long.MAX_VALUE)
                 .setClaimScopes(delegations)
                 .build()));
   }

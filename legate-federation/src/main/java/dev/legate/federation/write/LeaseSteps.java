@@ -78,13 +78,17 @@ public final class LeaseSteps {
   /** Takes the primary's next step with {@code peer} in the planned move of each scope. */
   public void placeAll(long projectId, String peer, List<String> scopes) {
     probePeer(projectId, peer, scopes);
+    advanceMoves(projectId, peer, scopes);
+  }
+
+  /** Like {@link #placeAll} at any site, for a {@code peer} that has just answered. */
+  void advanceMoves(long projectId, String peer, List<String> scopes) {
     for (ScopeList batch : partition(scopes)) {
       submitBatch(peer, site.newCommand(projectId).setPlaceScopes(batch));
     }
   }
 
-  /** Returns the scopes of each other site, or refuses without effect if one does not answer. */
-  Map<String, List<String>> prepareRecall(long projectId, List<String> scopes) {
+  Map<String, List<String>> groupByOtherOwner(long projectId, List<String> scopes) {
     Map<String, List<String>> scopesByOwner =
         cluster.read(
             projectId,
@@ -94,11 +98,17 @@ public final class LeaseSteps {
                         groupingBy(
                             scope -> ScopeQueries.getOwner(view, scope), TreeMap::new, toList())));
     scopesByOwner.remove(site.name());
+    return scopesByOwner;
+  }
+
+  /** Returns the scopes of each other site, or refuses without effect if one does not answer. */
+  Map<String, List<String>> probeOwners(long projectId, List<String> scopes) {
+    Map<String, List<String>> scopesByOwner = groupByOtherOwner(projectId, scopes);
     scopesByOwner.forEach((owner, ownedScopes) -> {
       if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
         throw links.refuseDisconnected(owner, ownedScopes.getFirst());
       }
-      probePeer(projectId, owner, ownedScopes);
+      probePeer(projectId, site.topology().getNextHop(owner), ownedScopes);
     });
     return scopesByOwner;
   }
@@ -111,6 +121,10 @@ public final class LeaseSteps {
       }
     });
     // A replica releases in the commit that applies the recall.
+    synchronizeAll(projectId, scopesByOwner);
+  }
+
+  void synchronizeAll(long projectId, Map<String, List<String>> scopesByOwner) {
     scopesByOwner.forEach(
         (owner, scopes) -> calls.synchronize(owner, projectId, scopes.toArray(String[]::new)));
   }

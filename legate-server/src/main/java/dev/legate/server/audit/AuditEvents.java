@@ -39,7 +39,11 @@ final class AuditEvents {
   Stream<ObjectNode> describeChange(Change change) {
     return switch (change.getKindCase()) {
       case REF -> Stream.of(describeRef(change.getRef()));
-      case LEASE -> Stream.of(describeLease("lease.assign", change.getLease()));
+      case LEASE ->
+          Stream.of(
+              describeLease(
+                  change.getLease().getDeleted() ? "lease.remove" : "lease.assign",
+                  change.getLease()));
       case LEASE_RECALLED -> Stream.of(describeLease("lease.recall", change.getLeaseRecalled()));
       case DELEGATION ->
           Stream.of(

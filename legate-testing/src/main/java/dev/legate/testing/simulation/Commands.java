@@ -61,6 +61,12 @@ final class Commands {
     return command;
   }
 
+  static Command.Builder createAtomicPush(RefUpdate.Builder... updates) {
+    Command.Builder command = createPush(updates);
+    command.getPushBuilder().setAtomic(true);
+    return command;
+  }
+
   static Command.Builder createGrant(String scope, String site) {
     return Command.newBuilder().setGrantLease(Lease.newBuilder().setScope(scope).setSite(site));
   }

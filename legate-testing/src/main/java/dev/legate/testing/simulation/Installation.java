@@ -143,6 +143,7 @@ final class Installation {
             || refusal.getRequiredScopesList().stream().allMatch(Scopes::isReview),
         "a merge requires the lease of a branch: %s",
         refusal.getRequiredScopesList());
+    LeaseLedger.checkLoanIsUseful(site.view(), command, refusal);
     recordCount += outcome.records().size();
     for (LoggedRecord logged : outcome.records()) {
       if (logged.record().getOrigin().equals(site.name()) && !site.isRecovering()) {

@@ -7,14 +7,18 @@ import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -27,10 +31,26 @@ final class LeaseLedger {
 
   private final Map<RowVersion, String> expectedOwners = new HashMap<>();
 
+  /** The scopes for which an accepted request, rather than a loan, has set a row. */
+  private final Set<String> permanentScopes = new HashSet<>();
+
   LeaseLedger copy() {
     LeaseLedger copy = new LeaseLedger();
     copy.expectedOwners.putAll(expectedOwners);
+    copy.permanentScopes.addAll(permanentScopes);
     return copy;
+  }
+
+  /** Checks that a push asks for leases only if its site knows of no reason to refuse it. */
+  static void checkLoanIsUseful(ProjectView view, CommandOrBuilder command, Refusal refusal) {
+    for (RefUpdate update : command.getPush().getUpdatesList()) {
+      Violation.check(
+          refusal.getRequiredScopesCount() == 0
+              || view.refs().getObjectId(update.getName()).equals(update.getOldId()),
+          "P6: a push with an outdated old ID for %s borrows %s",
+          update.getName(),
+          refusal.getRequiredScopesList());
+    }
   }
 
   /** Notes a record that the site of {@code view} has just written for {@code command}. */
@@ -43,6 +63,13 @@ final class LeaseLedger {
                 || command.hasPush()
                 || row.getSite().equals(record.getOrigin())
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
+        if (command.hasGrantLease()
+            || command.hasProtect()
+            || command.hasJoinSites()
+            || row.getClaimed()
+            || (view.isPrimary() && isPinnedToOwner(view, row))) {
+          permanentScopes.add(row.getScope());
+        }
         expectedOwners.put(
             new RowVersion(row.getScope(), row.getEpoch(), row.getSite()),
             permanent || row.getClaimed()
@@ -69,6 +96,7 @@ final class LeaseLedger {
         .scanRows(
             "",
             row -> {
+              checkRowIsNeeded(view, row.getScope());
               ownersByScope.put(
                   row.getScope(),
                   getExpectedOwner(view, row.getScope(), row.getEpoch(), row.getSite()));
@@ -93,6 +121,16 @@ final class LeaseLedger {
         .forEach(review -> checkFollowsBranch(view, review));
   }
 
+  private void checkRowIsNeeded(ProjectView view, String scope) {
+    Violation.check(
+        permanentScopes.contains(scope)
+            || Scopes.isReview(scope)
+            || view.refs().getState(scope).getVersion() > 0
+            || Protection.findPatternBlockingGrant(view, scope).isPresent(),
+        "P6: %s has a row that no accepted request has set",
+        scope);
+  }
+
   private static void checkFollowsBranch(ProjectView view, Review review) {
     String tipId = view.refs().getObjectId(Reviews.getSourceRef(review));
     Violation.check(
@@ -103,9 +141,9 @@ final class LeaseLedger {
         review.getSourceBranch());
   }
 
-  /** A protection rule or a pin can keep a claimed scope from its delegate. */
+  /** A claim, or a push that creates a borrowed name, can set a row that has yet to return. */
   private static String getHomeSite(Lease row) {
-    return row.getClaimed() && !row.getHomeSite().isEmpty() ? row.getHomeSite() : row.getSite();
+    return row.getHomeSite().isEmpty() ? row.getSite() : row.getHomeSite();
   }
 
   /** The row of a retired site counts as the primary's, without a new epoch. */

@@ -71,6 +71,9 @@ public final class ModelSearch {
             _ -> Commands.createGrant(scope, replica));
         addCommand(replica, "releases " + scope, _ -> Command.newBuilder().setReleaseScope(scope));
       }
+      String name = REF_NAMES.getLast();
+      addCommand(
+          primary, "lends " + name + " to " + replica, _ -> Commands.createLoan(name, replica));
     }
     SCOPES.forEach(
         scope -> addCommand(primary, "recalls " + scope, _ -> Commands.createRecall(scope)));
@@ -181,6 +184,13 @@ public final class ModelSearch {
           "deletes " + name,
           installation -> Commands.createPush(createUpdate(installation, site, name).clearNewId()));
     }
+    addCommand(
+        site,
+        "replaces one name with the other atomically",
+        installation ->
+            Commands.createAtomicPush(
+                createUpdate(installation, site, REF_NAMES.getFirst()).clearNewId(),
+                createUpdate(installation, site, REF_NAMES.getLast())));
     addCommand(
         site,
         "opens a review",

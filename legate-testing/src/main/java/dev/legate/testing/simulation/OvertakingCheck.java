@@ -65,7 +65,12 @@ final class OvertakingCheck {
             .equals(followingCallee.view().findSite(callee.name()));
     Outcome actual = overtaking.execute(callee, command.toBuilder());
     String actualText = describeOutcome(actual);
-    String expectedText = describeOutcome(following.execute(followingCallee, command.toBuilder()));
+    // The backlog can delete a temporary row. A node then waits for a claim before it refuses.
+    String expectedText =
+        describeOutcome(
+            actual.result().hasRefusal()
+                ? followingCallee.apply(command.toBuilder())
+                : following.execute(followingCallee, command.toBuilder()));
     Violation.check(
         actualText.equals(expectedText)
             || (!sameNumbers && (actualText + expectedText).contains("consumed:")),

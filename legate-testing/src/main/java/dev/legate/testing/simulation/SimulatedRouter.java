@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.routing.Routing;
@@ -117,15 +118,15 @@ final class SimulatedRouter implements Routing.Environment {
       case RoutingStep.ReadProgress _ ->
           next.accept(RequestTable.getProgress(site.view(), command));
       case RoutingStep.Prepare prepare -> {
-        if (site.view().isPrimary()) {
-          prepare
-              .refusal()
-              .getRequiredScopesList()
-              .forEach(scope -> execute(Commands.createRecall(scope)));
-        }
+        prepare.refusal().getRequiredScopesList().forEach(this::requestLoan);
         context.waiters.add(
             new Waiter(site, VersionVector.getDefaultInstance(), () -> next.accept(DONE)));
       }
+      case RoutingStep.ReturnLeases loan ->
+          next.accept(
+              execute(
+                  Command.newBuilder()
+                      .setPlaceScopes(ScopeList.newBuilder().addAllScopes(loan.scopes()))));
       case RoutingStep.Send send -> {
         Command.Builder forwarded = command.toBuilder().setAttemptId(send.attempt().getId());
         if (!command.hasForwarding()) {
@@ -142,6 +143,18 @@ final class SimulatedRouter implements Routing.Environment {
                   .build(),
               routing -> routing.closeRequest("canceled"),
               next);
+    }
+  }
+
+  private void requestLoan(String scope) {
+    if (site.view().isPrimary()) {
+      execute(Commands.createRecall(scope));
+    } else {
+      callSite(
+          getPrimary(),
+          Commands.createLoan(scope, site.name()).build(),
+          Routing::executeCommand,
+          _ -> {});
     }
   }
 

@@ -64,7 +64,7 @@ final class Workload {
     Command.Builder command =
         switch (random.nextInt(12)) {
           case 0, 1 -> Commands.createPush(Commands.createUpdate(view, choose(REF_NAMES), ""));
-          case 2 -> Commands.createPush(createUpdate(view), createUpdate(view));
+          case 2 -> createPushOfTwoRefs(view);
           case 3 -> Commands.createPush(Commands.requestReview(createUpdate(view), ""));
           case 4 -> {
             RefUpdate.Builder update =
@@ -170,6 +170,17 @@ final class Workload {
                                   .setStartLine(1)
                                   .setLine(1))));
     };
+  }
+
+  private Command.Builder createPushOfTwoRefs(ProjectView view) {
+    RefUpdate.Builder first = createUpdate(view);
+    RefUpdate.Builder second = createUpdate(view);
+    if (objectCount % 5 == 0) {
+      second.setOldId(first.getNewId());
+    }
+    return objectCount % 3 == 0
+        ? Commands.createPush(first, second)
+        : Commands.createAtomicPush(first, second);
   }
 
   private RefUpdate.Builder createUpdate(ProjectView view) {
