@@ -3,15 +3,14 @@ package dev.legate.storage;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Change;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.stream.Records;
 import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.ingest.Referents;
 import dev.legate.storage.pack.ObjectSet;
@@ -19,6 +18,7 @@ import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.pack.Reachability;
 import dev.legate.storage.pack.TieredObjectReader;
+import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,11 +46,16 @@ final class PrunePlanner {
   private final TieredObjectReader reader;
   private final Reachability search;
   private final ObjectSet reachable;
+
+  /** The candidates that the first walk did not reach. */
+  private final ObjectSet visited;
+
   private long markedPosition;
 
   private PrunePlanner(ProjectObjects project, TieredObjectReader reader) throws IOException {
     search = Reachability.withoutBitmaps(reader);
     reachable = search.newSet();
+    visited = search.newSet();
     this.project = project;
     this.reader = reader;
   }
@@ -75,22 +80,20 @@ final class PrunePlanner {
     try (TieredObjectReader reader = project.getSource().newReader()) {
 
       return new PrunePlanner(project, reader)
-          .selectUnreachable(candidates, inventory.log(), maxObjectCount);
+          .selectUnreachable(candidates, inventory, maxObjectCount);
     }
   }
 
   private Optional<PruneObjects> selectUnreachable(
-      Iterable<ObjectId> candidates, LogState initialLog, int maxObjectCount) throws IOException {
+      Iterable<ObjectId> candidates, Inventory initial, int maxObjectCount) throws IOException {
     markRoots(true);
     Deque<ObjectId> unreachable = sortReferrersFirst(candidates, maxObjectCount);
+    Inventory inventory = initial;
     // Each round is shorter than the last, so a busy project still gets a current plan.
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
       long previousPosition = markedPosition;
-      LogState log = markRoots(false);
-      if (log.getPayloadTrimmedPosition() > initialLog.getPosition()) {
-        // A newer object may point to a candidate, and the payload that would say so is gone.
-        return Optional.empty();
-      }
+      markRoots(false);
+      inventory = markNewObjects(inventory);
       if (markedPosition == previousPosition) {
         break;
       }
@@ -106,19 +109,33 @@ final class PrunePlanner {
         : Optional.of(
             PruneObjects.newBuilder()
                 .setExpectedLogPosition(markedPosition)
-                .setExpectedPruneEpoch(initialLog.getPruneEpoch())
+                .setExpectedPruneEpoch(initial.log().getPruneEpoch())
                 .addAllObjectIds(ids)
                 .build());
   }
 
   /**
-   * Marks what the log entries after {@link #markedPosition} reach, and returns the log's state.
+   * Marks the objects that were stored after {@code previous}, and returns the current inventory. A
+   * push can bring objects that no record reaches, and they may point to candidates.
    */
-  @CanIgnoreReturnValue
-  private LogState markRoots(boolean includeRefs) throws IOException {
+  private Inventory markNewObjects(Inventory previous) throws IOException {
+    Inventory current;
+    Iterable<ObjectId> ids;
+    try (var _ = project.getShard().suspendFileDeletion()) {
+      current = Inventory.take(project);
+      List<PackInfo> newPacks = new ArrayList<>(current.manifest().getPacksList());
+      newPacks.removeAll(previous.manifest().getPacksList());
+      ids = current.listIds(newPacks);
+    }
+    mark(Iterables.filter(ids, id -> !visited.contains(id)));
+    return current;
+  }
+
+  /** Marks what the log entries after {@link #markedPosition} reach. */
+  private void markRoots(boolean includeRefs) throws IOException {
     ObjectSet pending = search.newSet();
     List<StoredFile> files = new ArrayList<>();
-    LogState state;
+    long position;
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
       ProjectView view = snapshot.getProjectView(project.getProjectId());
       if (includeRefs) {
@@ -129,12 +146,12 @@ final class PrunePlanner {
           .scan(
               markedPosition + 1,
               logged -> {
-                ObjectPayload payload = view.log().getPayload(logged.position());
+                ObjectPayload payload = view.log().getPayload(logged);
                 addRoots(logged.record(), payload, pending);
                 files.addAll(payload.getFilesList());
                 return true;
               });
-      state = view.log().state();
+      position = view.log().state().getPosition();
     }
     mark(pending.listIds());
     for (StoredFile file : files) {
@@ -142,16 +159,15 @@ final class PrunePlanner {
         mark(project.getSource().listIds(PackFiles.fromStoredFile(file)));
       }
     }
-    markedPosition = state.getPosition();
-    return state;
+    markedPosition = position;
   }
 
   private static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
-    for (Change change : record.getChangesList()) {
-      Stream.of(change.getRef().getOldId(), change.getRef().getNewId())
-          .filter(id -> !id.isEmpty())
-          .forEach(id -> roots.add(ObjectId.fromString(id)));
-    }
+    Stream.concat(
+            record.getChangesList().stream().map(change -> change.getRef().getOldId()),
+            Records.listTipIds(record).stream())
+        .filter(id -> !id.isEmpty())
+        .forEach(id -> roots.add(ObjectId.fromString(id)));
     payload.getRequiredIdsList().forEach(id -> roots.add(RawIds.decode(id)));
     payload.getObjectsList().forEach(object -> roots.add(RawIds.decode(object.getId())));
   }
@@ -168,7 +184,7 @@ final class PrunePlanner {
       throws IOException {
     record Frame(ObjectId id, Iterator<ObjectId> referents, Reservation memory) {}
     Deque<ObjectId> sorted = new ArrayDeque<>();
-    ObjectSet visited = search.newSet();
+
     Deque<Frame> stack = new ArrayDeque<>();
     Iterator<ObjectId> roots = candidates.iterator();
     while (roots.hasNext() || !stack.isEmpty()) {

@@ -172,7 +172,7 @@ class PruneTest extends StoreFixture {
 
   @Test
   void closureSuppliesWhatAnotherSiteHasPruned() throws IOException {
-    ObjectPayload closure = node.objects.buildClosure(List.of(abandoned));
+    ObjectPayload closure = Closures.buildPayload(node.objects, List.of(abandoned), List.of());
     try (var peer = new TestNode(directory.resolve("peer"));
         InputStream file = node.objects.files().open(closure.getFiles(0), 0)) {
       peer.objects.files().receive(closure.getFiles(0), 0, file);
@@ -185,6 +185,7 @@ class PruneTest extends StoreFixture {
   @Test
   void purgeRemovesAllObjectsAndFiles() throws IOException {
     node.push(history, "large", commitLargeFile(1));
+    node.execute(Command.newBuilder().setRetireSite(TestNode.PEER));
     node.execute(Command.newBuilder().setSetClosed(true));
 
     node.execute(Command.newBuilder().setPurgeProject(true));

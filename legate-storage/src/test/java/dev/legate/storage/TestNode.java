@@ -6,6 +6,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
@@ -36,9 +37,10 @@ import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
-/** One store with one project, driven through the real state machine. */
+/** One store with one project and one peer, driven through the real state machine. */
 final class TestNode implements AutoCloseable {
   static final long PROJECT_ID = 7;
+  static final String PEER = "bangalore";
   private static final String SITE = "frankfurt";
   private static final int SHARD_ID = 1;
 
@@ -62,7 +64,8 @@ final class TestNode implements AutoCloseable {
     shard = store.openShard(SHARD_ID);
     objects = shard.objects(PROJECT_ID);
     if (!getView().exists()) {
-      execute(Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(SITE)));
+      execute(
+          Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(SITE).addSites(PEER)));
     }
   }
 
@@ -142,7 +145,15 @@ final class TestNode implements AutoCloseable {
     updateBranch(branch, "", ObjectPayload.getDefaultInstance());
   }
 
+  void acknowledgeAll() {
+    execute(
+        Command.newBuilder()
+            .setAcknowledge(
+                Acknowledge.newBuilder().setPeer(PEER).setApplied(getView().log().getApplied())));
+  }
+
   void trimLog() {
+    acknowledgeAll();
     while (getView().log().state().getTrimmedPosition() < getView().log().state().getPosition()) {
       execute(
           Command.newBuilder()

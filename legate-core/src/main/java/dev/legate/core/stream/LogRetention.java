@@ -24,8 +24,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Trims a project's log in two stages: bulky object payloads first, and the records themselves,
- * which the audit log reads, later. Neither stage passes an entry that a peer still lacks.
+ * Trims a project's log in two stages. The first deletes request IDs and leftover payloads, and
+ * ends the time in which a record can be sent again. The second deletes the records, which the
+ * audit log reads. Neither stage passes an entry that a peer still lacks.
  */
 public final class LogRetention {
   /** Bounds the time for which one command occupies the shard. */

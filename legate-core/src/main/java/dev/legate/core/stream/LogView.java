@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 public final class LogView {
   static final Table<LogState> STATE = Table.ofMessages(0x80, LogState.parser());
   static final Table<LogEntry> ENTRIES = Table.ofMessages(0x81, LogEntry.parser());
+
+  /** Keyed by the position of an entry that some peer has not acknowledged. */
   static final Table<ObjectPayload> PAYLOADS = Table.ofMessages(0x82, ObjectPayload.parser());
 
   /** Keyed by (origin, sequence). */
@@ -92,9 +94,14 @@ public final class LogView {
         .isPresent();
   }
 
-  /** Returns the objects of the entry at {@code position}; empty if none or already trimmed. */
-  public ObjectPayload getPayload(long position) {
-    return tables.find(PAYLOADS, Key.of(position)).orElse(ObjectPayload.getDefaultInstance());
+  /**
+   * Returns what to send with {@code logged}. Once every peer has acknowledged a record, its
+   * payload only refers to the project's store, from which a restored or new peer gets the objects.
+   */
+  public ObjectPayload getPayload(LoggedRecord logged) {
+    return tables
+        .find(PAYLOADS, Key.of(logged.position()))
+        .orElseGet(() -> Records.referToObjects(logged.record()));
   }
 
   /** Visits the retained payloads, whose objects and files must not be discarded. */

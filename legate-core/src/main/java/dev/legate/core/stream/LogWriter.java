@@ -11,6 +11,7 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.LogEntry;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.LogStateOrBuilder;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
@@ -27,6 +28,9 @@ import java.util.List;
 
 /** Appends to a project's log and keeps each peer's outbox counters. */
 public final class LogWriter {
+  /** Bounds one acknowledgement. {@link LogRetention} deletes any payloads that it leaves. */
+  private static final int MAX_DELETIONS_PER_ORIGIN = 50_000;
+
   private final MutableTables tables;
   private final MutableTables shardTables;
   private final ProjectView view;
@@ -70,9 +74,7 @@ public final class LogWriter {
             .setHash(head.getHash())
             .setTransferBytes(transferBytes)
             .build());
-    if (payload.getSerializedSize() > 0) {
-      tables.put(LogView.PAYLOADS, Key.of(position), payload);
-    }
+
     long logicalTime = previous.getLogicalTime();
     for (ProjectRecord applied : Records.flatten(record).toList()) {
       logicalTime = Math.max(logicalTime, applied.getLogicalTime());
@@ -113,6 +115,10 @@ public final class LogWriter {
         state.removeOutboxes(peer);
       }
     }
+    if (payload.getSerializedSize() > 0
+        && getDeliveredSequence(state, record.getOrigin()) < record.getSequence()) {
+      tables.put(LogView.PAYLOADS, Key.of(position), payload);
+    }
     putState(state);
     return logged;
   }
@@ -131,6 +137,10 @@ public final class LogWriter {
     LogState.Builder state = previous.toBuilder();
     putOutbox(state, acknowledge.getPeer(), updated.build());
     putState(state);
+    for (String origin : previous.getApplied().getHeadsMap().keySet()) {
+      deletePayloads(
+          origin, getDeliveredSequence(previous, origin) + 1, getDeliveredSequence(state, origin));
+    }
   }
 
   public void advancePruneEpoch(PruneObjects prune) {
@@ -158,6 +168,29 @@ public final class LogWriter {
     } else {
       shardTables.put(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()), view.projectId());
     }
+  }
+
+  /** Returns the last record of {@code origin} that every peer has acknowledged. */
+  private static long getDeliveredSequence(LogStateOrBuilder state, String origin) {
+    long sequence = VersionVectors.getSequence(state.getApplied(), origin);
+    for (OutboxState outbox : state.getOutboxesMap().values()) {
+      sequence = Math.min(sequence, VersionVectors.getSequence(outbox.getAcknowledged(), origin));
+    }
+    return sequence;
+  }
+
+  private void deletePayloads(String origin, long firstSequence, long lastSequence) {
+    if (firstSequence > lastSequence) {
+      return;
+    }
+    tables
+        .listRange(
+            LogView.STREAM_INDEX,
+            Key.of(origin).add(firstSequence),
+            Key.of(origin).add(lastSequence),
+            ScanOrder.ASCENDING,
+            MAX_DELETIONS_PER_ORIGIN)
+        .forEach(entry -> tables.delete(LogView.PAYLOADS, Key.of(entry.getPosition())));
   }
 
   /** Replicas exchange records only with the primary. */

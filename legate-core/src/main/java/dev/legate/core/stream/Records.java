@@ -1,9 +1,13 @@
 package dev.legate.core.stream;
 
+import com.google.protobuf.ByteString;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
+import dev.legate.core.proto.StoredFile;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -24,6 +28,39 @@ public final class Records {
     Lease lease = change.hasLeaseRecalled() ? change.getLeaseRecalled() : change.getLease();
     return Optional.of(lease.getScope())
         .filter(scope -> !scope.isEmpty() && !lease.getSite().equals(record.getOrigin()));
+  }
+
+  /**
+   * Returns the Git objects that a site must have, with all that they reach, to apply {@code
+   * record}.
+   */
+  public static List<String> listTipIds(ProjectRecord record) {
+    return streamChanges(record)
+        .flatMap(
+            change -> Stream.of(change.getRef().getNewId(), change.getReview().getMergePreviewId()))
+        .filter(id -> !id.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a payload for {@code record} that names its objects instead of holding them. */
+  static ObjectPayload referToObjects(ProjectRecord record) {
+    ObjectPayload.Builder payload = ObjectPayload.newBuilder();
+    listTipIds(record).forEach(id -> payload.addRequiredIds(ByteString.fromHex(id)));
+    streamChanges(record)
+        .filter(Change::hasLfsObject)
+        .map(Change::getLfsObject)
+        .forEach(object ->
+            payload
+                .addFilesBuilder()
+                .setKind(StoredFile.Kind.LFS)
+                .setSha256(object.getSha256())
+                .setSize(object.getSize()));
+    return payload.build();
+  }
+
+  private static Stream<Change> streamChanges(ProjectRecord record) {
+    return flatten(record).flatMap(inner -> inner.getChangesList().stream());
   }
 
   /** Returns {@code record} and the records embedded in it. */

@@ -164,7 +164,7 @@ class RecordPartsTest {
     commands.add(
         Command.newBuilder()
             .setApplyRecord(RecordParts.describeDelivery(logged, partBytes).setSender(sender.name))
-            .setObjects(sender.view().log().getPayload(logged.position())));
+            .setObjects(sender.view().log().getPayload(logged)));
     return commands;
   }
 

@@ -164,7 +164,7 @@ public final class EarlyDelivery {
     do {
       LoggedRecord logged = unsent.remove();
       part.add(logged);
-      payloads.add(log.getPayload(logged.position()));
+      payloads.add(log.getPayload(logged));
       byteCount += logged.transferBytes();
       command.getApplyEarlyBuilder().addEncodedRecords(logged.encoded());
       command.setCatalogVersion(

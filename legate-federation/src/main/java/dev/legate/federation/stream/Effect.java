@@ -32,8 +32,11 @@ public sealed interface Effect {
   /** Ends with {@link Reply.Delivered}. */
   record SendSnapshot(long projectId) implements Effect {}
 
-  /** Adds the objects that the peer lacks to a payload, and ends with {@link Reply.Built}. */
-  record BuildClosure(long projectId, ObjectPayload payload, MissingContent missing)
+  /**
+   * Adds the objects that the peer lacks to the payload at {@code position}, and ends with {@link
+   * Reply.Built}.
+   */
+  record BuildClosure(long projectId, long position, ObjectPayload payload, MissingContent missing)
       implements Effect {}
 
   /** Commits the peer's positions by project ID, and ends with {@link Reply.Done}. */

@@ -1,14 +1,11 @@
 package dev.legate.federation.stream;
 
 import dev.legate.cluster.SiteLog;
-import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
@@ -23,8 +20,9 @@ import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.proto.MissingContent;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.Closures;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
 import java.time.Clock;
@@ -46,6 +44,9 @@ final class EffectRunner implements AutoCloseable {
   /** Bounds the snapshots whose packs are built and kept at one time. */
   private static final int MAX_CONCURRENT_SNAPSHOTS = 8;
 
+  /** A restored peer lacks objects of all projects at once. */
+  private static final int MAX_CONCURRENT_CLOSURES = 2;
+
   private final LocalSite site;
   private final SiteLog cluster;
   private final Scheduler scheduler;
@@ -54,6 +55,7 @@ final class EffectRunner implements AutoCloseable {
   private final PeerLink link;
   private final DeliveryMeters meters;
   private final StreamProgress progress;
+  private final Semaphore closureSlots = new Semaphore(MAX_CONCURRENT_CLOSURES, /* fair= */ true);
   private final Semaphore snapshotSlots = new Semaphore(MAX_CONCURRENT_SNAPSHOTS, /* fair= */ true);
 
   /** By project ID. A snapshot outlasts a failure, so that it resumes with the same pack. */
@@ -94,8 +96,7 @@ final class EffectRunner implements AutoCloseable {
         case Effect.SendSnapshot(long projectId) ->
             new Reply.Delivered(
                 DeliveryResult.newBuilder().setApplied(sendSnapshot(projectId)).build());
-        case Effect.BuildClosure(long projectId, ObjectPayload payload, MissingContent missing) ->
-            new Reply.Built(Payloads.addClosure(cluster.getObjects(projectId), payload, missing));
+        case Effect.BuildClosure build -> new Reply.Built(buildClosure(build));
         case Effect.StoreAcknowledgements store -> storeAcknowledgements(store);
       };
     } catch (RuntimeException e) {
@@ -134,21 +135,20 @@ final class EffectRunner implements AutoCloseable {
     for (LoggedRecord logged : deliver.batch().records()) {
       if (VersionVectors.covers(result.getApplied(), logged.record())) {
         meters.countRecord(clock.millis() - logged.record().getTimeMillis());
+        Optional.ofNullable(deliver.repairs().get(logged.position()))
+            .ifPresent(closure ->
+                Closures.discardPayload(cluster.getObjects(deliver.projectId()), closure));
       }
     }
     return result;
   }
 
   private static Delivery readDelivery(LogView log, Effect.Deliver deliver) {
-    LogState state = log.state();
-    if (deliver.batch().getFirstPosition() <= state.getPayloadTrimmedPosition()) {
-      // A trimmed payload reads as empty, and its record would arrive without its objects.
-      throw new RefusedException(Code.STREAM_GAP, "the log was trimmed during a delivery");
-    }
+
     Delivery.Builder delivery =
         Delivery.newBuilder()
             .setAfter(deliver.batch().after())
-            .setSenderApplied(state.getApplied())
+            .setSenderApplied(log.getApplied())
             .setBacklog(deliver.backlog())
             .addAllFilesInFlight(deliver.filesInFlight());
     for (LoggedRecord logged : deliver.batch().records()) {
@@ -157,8 +157,7 @@ final class EffectRunner implements AutoCloseable {
               .addRecordsBuilder()
               .setObjects(
                   Objects.requireNonNullElseGet(
-                      deliver.repairs().get(logged.position()),
-                      () -> log.getPayload(logged.position())));
+                      deliver.repairs().get(logged.position()), () -> log.getPayload(logged)));
       ApplyRecord.Builder content = RecordParts.describeDelivery(logged, RecordParts.PART_BYTES);
       if (content.hasStoredRecord()) {
         delivered.setStoredRecord(content.getStoredRecord());
@@ -167,6 +166,20 @@ final class EffectRunner implements AutoCloseable {
       }
     }
     return delivery.build();
+  }
+
+  private ObjectPayload buildClosure(Effect.BuildClosure build) {
+    Blocking.acquirePermit(closureSlots);
+    try {
+      return Payloads.addClosure(
+          cluster.getObjects(build.projectId()),
+          build.payload(),
+          build.missing(),
+          cluster.readStale(
+              build.projectId(), view -> Payloads.listLaterTips(view.log(), build.position())));
+    } finally {
+      closureSlots.release();
+    }
   }
 
   private long sendChunk(Effect.SendChunk send) {

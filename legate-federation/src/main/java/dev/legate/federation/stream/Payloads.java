@@ -1,21 +1,36 @@
 package dev.legate.federation.stream;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.stream.LogView;
 import dev.legate.federation.proto.MissingContent;
+import dev.legate.storage.Closures;
 import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Finds what a payload from another site lacks here, and supplies it at the sender. */
 public final class Payloads {
+  /** Any branches share most of a project's history, so further ones save few bytes. */
+  private static final int MAX_BRANCH_TIP_COUNT = 1000;
+
+  /** The records that share one closure, by the size with which they were first sent. */
+  private static final long MAX_CLOSURE_BYTES = 256 << 20;
+
+  private static final int MAX_CLOSURE_TIP_COUNT = 50_000;
+
   private Payloads() {}
 
   /** Returns what this node lacks for {@code payload}, apart from objects in {@code pendingIds}. */
@@ -38,22 +53,52 @@ public final class Payloads {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (missing.getObjectIdsCount() > 0) {
+      missing.addAllBranchTips(Closures.listBranchTips(objects, MAX_BRANCH_TIP_COUNT));
+    }
     return missing.getFilesCount() + missing.getObjectIdsCount() == 0
         ? Optional.empty()
         : Optional.of(missing.build());
   }
 
-  /** Returns {@code payload} with everything reachable from the objects that a receiver lacks. */
+  /**
+   * Returns the tips of the consecutive records after {@code position} whose payloads hold no Git
+   * objects. A peer that lacks the objects of one such record usually lacks those of the next too.
+   */
+  static List<ByteString> listLaterTips(LogView log, long position) {
+    List<ByteString> tips = new ArrayList<>();
+    AtomicLong totalBytes = new AtomicLong();
+    log.scan(
+        position + 1,
+        logged -> {
+          ObjectPayload payload = log.getPayload(logged);
+          if (payload.getObjectsCount() > 0
+              || payload.getFilesList().stream()
+                  .anyMatch(file -> file.getKind() == StoredFile.Kind.PACK)
+              || totalBytes.addAndGet(logged.transferBytes()) > MAX_CLOSURE_BYTES) {
+            return false;
+          }
+          tips.addAll(payload.getRequiredIdsList());
+          return tips.size() < MAX_CLOSURE_TIP_COUNT;
+        });
+    return tips;
+  }
+
+  /**
+   * Adds to {@code payload} what a receiver lacks of the missing objects and of {@code laterTips}.
+   */
   public static ObjectPayload addClosure(
-      ProjectObjects objects, ObjectPayload payload, MissingContent missing) {
+      ProjectObjects objects,
+      ObjectPayload payload,
+      MissingContent missing,
+      List<ByteString> laterTips) {
     Set<ByteString> missingIds = Set.copyOf(missing.getObjectIdsList());
     if (missingIds.isEmpty()) {
       return payload;
     }
-    List<ObjectId> tips =
-        missingIds.stream().map(id -> ObjectId.fromRaw(id.toByteArray())).toList();
+    List<ObjectId> tips = decodeIds(Iterables.concat(missingIds, laterTips));
     // The closure goes first because it holds the bases of the payload's deltas.
-    return buildClosure(objects, tips).toBuilder()
+    return buildClosure(objects, tips, decodeIds(missing.getBranchTipsList())).toBuilder()
         .addAllObjects(payload.getObjectsList())
         .addAllFiles(payload.getFilesList())
         .addAllRequiredIds(
@@ -75,9 +120,16 @@ public final class Payloads {
     return merged.build();
   }
 
-  static ObjectPayload buildClosure(ProjectObjects objects, Collection<ObjectId> tips) {
+  private static List<ObjectId> decodeIds(Iterable<ByteString> rawIds) {
+    return Streams.stream(rawIds).map(RawIds::decode).toList();
+  }
+
+  static ObjectPayload buildClosure(
+      ProjectObjects objects, Collection<ObjectId> tips, Collection<ObjectId> receiverIds) {
     try {
-      return tips.isEmpty() ? ObjectPayload.getDefaultInstance() : objects.buildClosure(tips);
+      return tips.isEmpty()
+          ? ObjectPayload.getDefaultInstance()
+          : Closures.buildPayload(objects, tips, receiverIds);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -295,7 +295,10 @@ final class ProjectStream {
           log ->
               runExclusively(
                   new Effect.BuildClosure(
-                      projectId, getPayload(log, unapplied.get()), result.getMissing()),
+                      projectId,
+                      unapplied.get().position(),
+                      getPayload(log, unapplied.get()),
+                      result.getMissing()),
                   Reply.Built.class,
                   built -> repairs = Map.of(unapplied.get().position(), built.payload())));
     } else {
@@ -350,7 +353,7 @@ final class ProjectStream {
 
   private ObjectPayload getPayload(LogView log, LoggedRecord logged) {
     return Optional.ofNullable(repairs.get(logged.position()))
-        .orElseGet(() -> log.getPayload(logged.position()));
+        .orElseGet(() -> log.getPayload(logged));
   }
 
   private static long sumSizes(List<StoredFile> files) {

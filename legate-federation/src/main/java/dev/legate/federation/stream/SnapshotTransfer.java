@@ -15,6 +15,7 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
+import dev.legate.storage.Closures;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -83,6 +84,7 @@ final class SnapshotTransfer implements AutoCloseable {
         throw e;
       }
     }
+    Closures.discardPayload(project.objects(), gitObjects.get());
   }
 
   @Override
@@ -109,6 +111,6 @@ final class SnapshotTransfer implements AutoCloseable {
         };
     project.view().refs().scan("", collector);
     project.view().refs().scanReviewRefs("", collector);
-    return Payloads.buildClosure(project.objects(), tips);
+    return Payloads.buildClosure(project.objects(), tips, List.of());
   }
 }

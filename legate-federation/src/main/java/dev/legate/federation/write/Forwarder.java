@@ -114,7 +114,8 @@ final class Forwarder {
             Payloads.addClosure(
                 cluster.getObjects(command.getProjectId()),
                 command.getObjects(),
-                result.getMissing()));
+                result.getMissing(),
+                /* laterTips= */ List.of()));
       }
       return Optional.of(request.get());
     }

@@ -262,11 +262,8 @@ class ReplicatorTest {
     private Reply applyDelivery(Effect.Deliver deliver) {
       List<StoredFile> missingFiles =
           deliver.batch().records().stream()
-              .flatMap(logged ->
-                  readLog(deliver.projectId())
-                      .getPayload(logged.position())
-                      .getFilesList()
-                      .stream())
+              .flatMap(
+                  logged -> readLog(deliver.projectId()).getPayload(logged).getFilesList().stream())
               .filter(file -> storedBytes.getOrDefault(file, -1L) < file.getSize())
               .toList();
       assertThat(missingFiles).isSubsetOf(deliver.filesInFlight());
