@@ -9,6 +9,9 @@ sealed interface Action {
   /** A push, which is atomic if it has several {@code changes}. */
   record Push(List<RefChange> changes, boolean discardsCommits) implements Action {}
 
+  /** A second copy of the request with which Git pushed {@code change}. */
+  record CopyPush(RefChange change) implements Action {}
+
   /** The creation of a unique {@code ref}, which the site may save as {@code actualRef}. */
   record PushWithRedirect(String ref, String commitId, String actualRef) implements Action {}
 
@@ -64,4 +67,9 @@ sealed interface Action {
 
   /** The creation of the operation's project. Repeats share an idempotency key. */
   record CreateProject(long id) implements Action {}
+
+  record DeleteProject() implements Action {}
+
+  /** The creation of {@code ref}, just before or after the deletion of its project. */
+  record PushAroundDeletion(String ref) implements Action {}
 }

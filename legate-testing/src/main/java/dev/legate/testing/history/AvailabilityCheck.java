@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.PushWithRedirect;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Splitter;
@@ -38,6 +39,10 @@ final class AvailabilityCheck extends Check {
     history.operations().stream()
         .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
         .forEach(this::checkFailure);
+    // A push that was forwarded before the cut was noticed has an unknown outcome instead.
+    history.selectAll(PushWithRedirect.class).stream()
+        .filter(push -> push.wasRefused() && NEEDS_LINK.matcher(push.error()).find())
+        .forEach(push -> report(Promise.AUTONOMY, "A push was not redirected", push));
   }
 
   private void recordLoans(Operation<Push> push) {

@@ -162,7 +162,7 @@ final class BranchClient {
   }
 
   /** Pushes, and then reads the first ref. */
-  private void sendPush(
+  void sendPush(
       TestProject project, List<RefCommand> commands, PackBuilder pack, boolean discardsCommits) {
     // Reading every history of a large push would take minutes. All nodes must agree on its refs.
     Stream<RefCommand> recorded = Stream.of(commands.getFirst(), commands.getLast()).distinct();
@@ -216,7 +216,7 @@ final class BranchClient {
     }
   }
 
-  private static RefChange toChange(RefCommand command) {
+  static RefChange toChange(RefCommand command) {
     return new RefChange(command.ref(), command.oldId().name(), command.newId().name());
   }
 }

@@ -232,17 +232,24 @@ final class HistoryRun {
     List<Violation> violations = new ArrayList<>(recorder.getViolations());
     if (!finalStates.isEmpty()) {
       violations.addAll(HistoryChecker.findViolations(history));
-      violations.addAll(awaitLeasePlacement(history));
+      violations.addAll(awaitCheck(() -> new LeaseCheck(history, readLeaseTables(history))));
+      violations.addAll(awaitCheck(() -> new DeletionCheck(history, readDeletionStates())));
+    }
+    if (cluster instanceof TestCluster ownCluster) {
+      violations.addAll(NodeLogs.findDefects(ownCluster));
     }
     return new Report(history, violations);
   }
 
-  private List<Violation> awaitLeasePlacement(History history) {
-    Supplier<List<Violation>> check =
-        () -> new LeaseCheck(history, readLeaseTables(history)).findViolations();
-    return Polling.waitUntil(ClusterClient.TIMEOUT, () -> check.get().isEmpty())
+  /** Repeats a check of background work until it passes, or returns its violations at a timeout. */
+  private static List<Violation> awaitCheck(Supplier<Check> check) {
+    return Polling.waitUntil(ClusterClient.TIMEOUT, () -> check.get().findViolations().isEmpty())
         ? List.of()
-        : check.get();
+        : check.get().findViolations();
+  }
+
+  private List<DeletionCheck.SiteState> readDeletionStates() {
+    return workspace.cluster().sites().stream().map(site -> DeletionClient.readSiteState(site, workspace.reviewer())).toList();
   }
 
   private List<LeaseTable> readLeaseTables(History history) {

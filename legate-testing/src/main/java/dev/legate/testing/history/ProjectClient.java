@@ -35,7 +35,7 @@ final class ProjectClient {
 
   void createAndPush() {
     TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
-    if (!context.sendWithRepeats(() -> createProject(project))) {
+    if (!context.sendWithRepeats(() -> createProject(context.openSession(project), user))) {
       return;
     }
     String prefix = "refs/heads/" + context.site().name() + "/";
@@ -47,6 +47,7 @@ final class ProjectClient {
               .mapToObj(index -> prefix + index + LONG_SUFFIX)
               .toList());
     }
+    new PushCopyClient(context, branches).pushDeleteAndCopy(project);
     // No site has a lease row for the personal name yet, and at most one may create it.
     for (TestSite site : context.workspace().cluster().sites()) {
       new BranchClient(context.forkAt(site))
@@ -54,8 +55,8 @@ final class ProjectClient {
     }
   }
 
-  private Operation<CreateProject> createProject(TestProject project) {
-    ClientSession session = context.openSession(project);
+  static Operation<CreateProject> createProject(ClientSession session, TestUser user) {
+    TestProject project = session.project();
     Map<String, String> body = Map.of("name", project.name());
     return session.execute(
         new CreateProject(0),

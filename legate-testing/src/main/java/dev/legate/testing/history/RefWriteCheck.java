@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.CopyPush;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.testing.history.Action.Push;
@@ -26,6 +27,7 @@ final class RefWriteCheck extends Check {
       push.action().changes().forEach(change -> pushesByChange.put(push.qualify(change), push));
       checkEffect(push);
     }
+    history.selectAll(CopyPush.class).forEach(this::checkCopy);
     history.selectAll(PushWithRedirect.class).forEach(this::checkRedirect);
     for (ProjectState state : history.listReferenceStates()) {
       for (String ref : state.histories().keySet()) {
@@ -50,6 +52,17 @@ final class RefWriteCheck extends Check {
     }
     if (appliedCount > 0 && appliedCount < push.action().changes().size()) {
       report(Promise.P1, "An atomic push was applied in part", push);
+    }
+  }
+
+  /** The checks of the original cover a second effect, and an effect after a refusal. */
+  private void checkCopy(Operation<CopyPush> copy) {
+    RefChange change = copy.action().change();
+    boolean tookEffect = history.getReferenceState(copy.project()).getHistory(change.ref()).contains(change);
+    if (copy.wasAcknowledged() && !tookEffect) {
+      report(Promise.P1, "An acknowledged push was lost", copy);
+    } else if (copy.outcome() == Outcome.REFUSED && tookEffect) {
+      report(Promise.P6, "A push took effect, but its copy was refused", copy);
     }
   }
 

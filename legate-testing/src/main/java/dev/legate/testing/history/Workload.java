@@ -36,6 +36,7 @@ final class Workload {
     addStep(5, reviews::mergeReview);
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);
     addStep(1, new ProjectClient(context, branches)::createAndPush);
+    addStep(1, new DeletionClient(context)::deleteAndPush);
   }
 
   void runStep(boolean isHealed) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.history.Action.CopyPush;
 import static dev.legate.testing.history.HistoryBuilder.PRIMARY;
 import static dev.legate.testing.history.HistoryBuilder.REPLICA;
 import static dev.legate.testing.history.RefChange.ABSENT;
@@ -421,6 +422,22 @@ class HistoryCheckerTest {
 
     pushAndApply(PRIMARY, CREATE_A);
     assertViolations("P1: A push was applied more than once");
+  }
+
+  @Test
+  void detectsRefusalInPlaceOfRedirect() {
+    history.add(REPLICA, new PushWithRedirect(REF, "a", ""), Outcome.REFUSED, "frankfurt is disconnected");
+
+    assertViolations("AUTONOMY: A push was not redirected");
+  }
+
+  @Test
+  void detectsCopiesWhoseOutcomeDiffersFromTheEffect() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.add(REPLICA, new CopyPush(CREATE_A), Outcome.REFUSED);
+    history.acknowledge(REPLICA, new CopyPush(A_TO_B));
+
+    assertViolations("P6: A push took effect, but its copy was refused", "P1: An acknowledged push was lost");
   }
 
   @Test

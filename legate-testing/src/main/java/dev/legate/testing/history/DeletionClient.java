@@ -1,0 +1,72 @@
+package dev.legate.testing.history;
+
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.history.Action.DeleteProject;
+import dev.legate.testing.history.Action.PushAroundDeletion;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Creates a project, deletes it, and pushes to it before and afterwards. The reviewer owns these
+ * projects, which keeps them out of the final states.
+ */
+final class DeletionClient {
+  private static final String NAME_PREFIX = "deleted-";
+
+  private final ClientContext context;
+  private final TestUser user;
+
+  DeletionClient(ClientContext context) {
+    this.context = context;
+    user = context.workspace().reviewer();
+  }
+
+  static boolean isCreatedForDeletion(String fullName) {
+    return fullName.contains("/" + NAME_PREFIX);
+  }
+
+  static DeletionCheck.SiteState readSiteState(TestSite site, TestUser user) {
+    Set<String> projects = new HashSet<>();
+    site.api(user).getAllPages("/api/v3/user/repos").forEach(project -> projects.add(project.path("full_name").asText()));
+    Set<ProjectKey<String>> notifiedRefs = new HashSet<>();
+    site.api(user).get("/api/legate/v1/rescue-notices").forEach(notice ->
+        notifiedRefs.add(new ProjectKey<>(notice.path("project").asText(), notice.path("ref").asText())));
+    return new DeletionCheck.SiteState(site.name(), projects, notifiedRefs);
+  }
+
+  void deleteAndPush() {
+    TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
+    if (context.sendWithRepeats(() -> ProjectClient.createProject(context.openSession(project), user))) {
+      createBranch(project, "before");
+      ClientContext deleter = context.forkAt(context.drawSite());
+      deleteProject(deleter.openSession(project));
+      createBranch(project, "after");
+    }
+  }
+
+  private void deleteProject(ClientSession session) {
+    String key = "delete-" + session.project().name();
+    session.execute(new DeleteProject(), () -> {
+      var _ = session.api(user).send("DELETE", session.project().apiPath(""), null, Map.of("Idempotency-Key", key)).requireSuccess();
+      return new DeleteProject();
+    });
+  }
+
+  private void createBranch(TestProject project, String name) {
+    PackBuilder pack = new PackBuilder();
+    ObjectId id = SyntheticCommit.createRoot(pack, "data", context.drawBytes(64), "Start").id();
+    PushAroundDeletion push = new PushAroundDeletion("refs/heads/" + context.site().name() + "/" + name);
+    ClientSession session = context.openSession(project);
+    session.execute(push, () -> {
+      BranchClient.requireAcknowledged(session.smartHttp(user).push(RefCommand.create(push.ref(), id), pack.build()));
+      return push;
+    });
+  }
+}
