@@ -9,6 +9,9 @@ public final class EmulatedNetwork {
   /** How far a sender may run ahead of the link, which absorbs the granularity of sleeping. */
   private static final long BURST_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** A longer turn would starve heartbeats on a slow link, and outlast a change of its speed. */
+  private static final int TURNS_PER_SECOND = 50;
+
   private final Map<Route, Long> idleAtNanos = new HashMap<>();
   private NetworkConditions conditions;
 
@@ -37,10 +40,19 @@ public final class EmulatedNetwork {
 
   /** Blocks for the time that {@code byteCount} bytes occupy {@code route}. */
   void consumeBandwidth(Route route, int byteCount) throws InterruptedException {
-    long waitNanos = reserveBandwidth(route, byteCount) - System.nanoTime() - BURST_NANOS;
-    if (waitNanos > 0) {
-      Thread.sleep(Duration.ofNanos(waitNanos));
-    }
+    int remainingBytes = byteCount;
+    do {
+      int turnBytes = (int) Math.min(remainingBytes, getMaxTurnBytes());
+      remainingBytes -= turnBytes;
+      long waitNanos = reserveBandwidth(route, turnBytes) - System.nanoTime() - BURST_NANOS;
+      if (waitNanos > 0) {
+        Thread.sleep(Duration.ofNanos(waitNanos));
+      }
+    } while (remainingBytes > 0);
+  }
+
+  private synchronized long getMaxTurnBytes() {
+    return Math.max(1, conditions.bitsPerSecond() / Byte.SIZE / TURNS_PER_SECOND);
   }
 
   private synchronized long reserveBandwidth(Route route, int byteCount) {
