@@ -9,6 +9,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The node's outgoing connections, to nodes of any site. */
 public final class RpcClient implements AutoCloseable {
+  /** The purpose of the connections that carry snapshots of shards. */
+  public static final String SNAPSHOT_CHANNEL = "snapshots";
+
+  /**
+   * On a busy machine, a round trip takes tens of milliseconds. A node copies few shards at once.
+   */
+  private static final int SNAPSHOT_WINDOW_BYTES = 4 << 20;
+
   private record ChannelKey(NodeIdentity peer, String host, int port, String purpose) {}
 
   private final String site;
@@ -27,10 +35,12 @@ public final class RpcClient implements AutoCloseable {
    * calls.
    */
   public RpcChannel getChannel(NodeIdentity peer, String host, int port, String purpose) {
+    int sameSiteBytes =
+        purpose.equals(SNAPSHOT_CHANNEL)
+            ? SNAPSHOT_WINDOW_BYTES
+            : RpcChannel.SAME_SITE_WINDOW_BYTES;
     int windowBytes =
-        peer.site().equals(site)
-            ? RpcChannel.SAME_SITE_WINDOW_BYTES
-            : RpcChannel.FLOW_CONTROL_WINDOW_BYTES;
+        peer.site().equals(site) ? sameSiteBytes : RpcChannel.FLOW_CONTROL_WINDOW_BYTES;
     RpcChannel channel =
         channels.computeIfAbsent(
             new ChannelKey(peer, host, port, purpose),

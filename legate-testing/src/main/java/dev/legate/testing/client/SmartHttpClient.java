@@ -1,8 +1,5 @@
 package dev.legate.testing.client;
 
-import java.util.stream.Collectors;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,6 +27,9 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
 
@@ -41,7 +41,8 @@ public final class SmartHttpClient {
   private static final String RECEIVE_PACK = "git-receive-pack";
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final String GIT_USER_AGENT = "git/2.50.0";
-  private static final Pattern OPTIONAL_CAPABILITY = Pattern.compile("report-status-v2|(object-format|agent)=\\S+");
+  private static final Pattern OPTIONAL_CAPABILITY =
+      Pattern.compile("report-status-v2|(object-format|agent)=\\S+");
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
   private static final HttpClient SHARED_HTTP_CLIENT = createHttpClient();
 
@@ -104,23 +105,43 @@ public final class SmartHttpClient {
   public PushReport push(
       List<RefCommand> commands, boolean isAtomic, byte[] pack, List<String> pushOptions)
       throws IOException {
-    return parseReport(commands, send(newPushRequest(commands, isAtomic ? List.of("atomic") : List.of(), pack, pushOptions)));
+    return parseReport(
+        commands,
+        send(
+            newPushRequest(commands, isAtomic ? List.of("atomic") : List.of(), pack, pushOptions)));
   }
 
   /** Returns the optional capabilities that stock Git would request for its next push. */
   public List<String> negotiateAsGit() throws IOException {
-    PacketReader response = send(newRequest("/info/refs?service=" + RECEIVE_PACK).setHeader("User-Agent", GIT_USER_AGENT));
+    PacketReader response =
+        send(
+            newRequest("/info/refs?service=" + RECEIVE_PACK)
+                .setHeader("User-Agent", GIT_USER_AGENT));
     response.readSection();
-    return OPTIONAL_CAPABILITY.matcher(response.readSection().getFirst()).results().map(MatchResult::group).toList();
+    return OPTIONAL_CAPABILITY
+        .matcher(response.readSection().getFirst())
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   /** Pushes as stock Git does, so that calls with equal arguments count as copies of one push. */
-  public PushReport pushAsGit(RefCommand command, byte[] pack, List<String> capabilities) throws IOException {
+  public PushReport pushAsGit(RefCommand command, byte[] pack, List<String> capabilities)
+      throws IOException {
     List<RefCommand> commands = List.of(command);
-    return parseReport(commands, send(newPushRequest(commands, capabilities, pack, List.of()).setHeader("User-Agent", GIT_USER_AGENT)));
+    return parseReport(
+        commands,
+        send(
+            newPushRequest(commands, capabilities, pack, List.of())
+                .setHeader("User-Agent", GIT_USER_AGENT)));
   }
 
-  private HttpRequest.Builder newPushRequest(List<RefCommand> commands, List<String> optionalCapabilities, byte[] pack, List<String> pushOptions) throws IOException {
+  private HttpRequest.Builder newPushRequest(
+      List<RefCommand> commands,
+      List<String> optionalCapabilities,
+      byte[] pack,
+      List<String> pushOptions)
+      throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream(pack.length + 512);
     PacketLineOut packets = new PacketLineOut(body);
     String capabilities =

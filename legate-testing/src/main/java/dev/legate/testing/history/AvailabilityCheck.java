@@ -1,6 +1,5 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.PushWithRedirect;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Splitter;
@@ -8,6 +7,7 @@ import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
+import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
 import java.util.HashMap;

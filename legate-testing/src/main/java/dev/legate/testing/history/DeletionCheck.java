@@ -20,7 +20,8 @@ final class DeletionCheck extends Check {
   DeletionCheck(History history, List<SiteState> states) {
     super(history);
     this.states = states;
-    pushesByProject = Multimaps.index(history.selectAcknowledged(PushAroundDeletion.class), Operation::project);
+    pushesByProject =
+        Multimaps.index(history.selectAcknowledged(PushAroundDeletion.class), Operation::project);
   }
 
   @Override
@@ -38,8 +39,14 @@ final class DeletionCheck extends Check {
       report(Promise.P1, "The deletion of a project did not complete", state.site(), deletion);
     } else if (deletion.wasAcknowledged() && state.notifiedRefs().size() < MAX_NOTICES_PER_USER) {
       for (Operation<PushAroundDeletion> push : pushesByProject.get(deletion.project())) {
-        if (deletion.endedBefore(push) && !state.notifiedRefs().contains(push.qualify(push.action().ref()))) {
-          report(Promise.P1, "A push was deleted with its project, without a notice", state.site(), push, deletion);
+        if (deletion.endedBefore(push)
+            && !state.notifiedRefs().contains(push.qualify(push.action().ref()))) {
+          report(
+              Promise.P1,
+              "A push was deleted with its project, without a notice",
+              state.site(),
+              push,
+              deletion);
         }
       }
     }

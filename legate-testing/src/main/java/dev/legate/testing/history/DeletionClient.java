@@ -34,16 +34,22 @@ final class DeletionClient {
 
   static DeletionCheck.SiteState readSiteState(TestSite site, TestUser user) {
     Set<String> projects = new HashSet<>();
-    site.api(user).getAllPages("/api/v3/user/repos").forEach(project -> projects.add(project.path("full_name").asText()));
+    site.api(user)
+        .getAllPages("/api/v3/user/repos")
+        .forEach(project -> projects.add(project.path("full_name").asText()));
     Set<ProjectKey<String>> notifiedRefs = new HashSet<>();
-    site.api(user).get("/api/legate/v1/rescue-notices").forEach(notice ->
-        notifiedRefs.add(new ProjectKey<>(notice.path("project").asText(), notice.path("ref").asText())));
+    site.api(user)
+        .get("/api/legate/v1/rescue-notices")
+        .forEach(notice ->
+            notifiedRefs.add(
+                new ProjectKey<>(notice.path("project").asText(), notice.path("ref").asText())));
     return new DeletionCheck.SiteState(site.name(), projects, notifiedRefs);
   }
 
   void deleteAndPush() {
     TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
-    if (context.sendWithRepeats(() -> ProjectClient.createProject(context.openSession(project), user))) {
+    if (context.sendWithRepeats(
+        () -> ProjectClient.createProject(context.openSession(project), user))) {
       createBranch(project, "before");
       ClientContext deleter = context.forkAt(context.drawSite());
       deleteProject(deleter.openSession(project));
@@ -53,20 +59,31 @@ final class DeletionClient {
 
   private void deleteProject(ClientSession session) {
     String key = "delete-" + session.project().name();
-    session.execute(new DeleteProject(), () -> {
-      var _ = session.api(user).send("DELETE", session.project().apiPath(""), null, Map.of("Idempotency-Key", key)).requireSuccess();
-      return new DeleteProject();
-    });
+    session.execute(
+        new DeleteProject(),
+        () -> {
+          var _ =
+              session
+                  .api(user)
+                  .send(
+                      "DELETE", session.project().apiPath(""), null, Map.of("Idempotency-Key", key))
+                  .requireSuccess();
+          return new DeleteProject();
+        });
   }
 
   private void createBranch(TestProject project, String name) {
     PackBuilder pack = new PackBuilder();
     ObjectId id = SyntheticCommit.createRoot(pack, "data", context.drawBytes(64), "Start").id();
-    PushAroundDeletion push = new PushAroundDeletion("refs/heads/" + context.site().name() + "/" + name);
+    PushAroundDeletion push =
+        new PushAroundDeletion("refs/heads/" + context.site().name() + "/" + name);
     ClientSession session = context.openSession(project);
-    session.execute(push, () -> {
-      BranchClient.requireAcknowledged(session.smartHttp(user).push(RefCommand.create(push.ref(), id), pack.build()));
-      return push;
-    });
+    session.execute(
+        push,
+        () -> {
+          BranchClient.requireAcknowledged(
+              session.smartHttp(user).push(RefCommand.create(push.ref(), id), pack.build()));
+          return push;
+        });
   }
 }

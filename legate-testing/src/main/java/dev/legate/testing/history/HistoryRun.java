@@ -249,7 +249,9 @@ final class HistoryRun {
   }
 
   private List<DeletionCheck.SiteState> readDeletionStates() {
-    return workspace.cluster().sites().stream().map(site -> DeletionClient.readSiteState(site, workspace.reviewer())).toList();
+    return workspace.cluster().sites().stream()
+        .map(site -> DeletionClient.readSiteState(site, workspace.reviewer()))
+        .toList();
   }
 
   private List<LeaseTable> readLeaseTables(History history) {

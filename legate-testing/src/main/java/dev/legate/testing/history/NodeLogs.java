@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Finds failures of the state machine, which no client sees if a background task sent the command. */
+/**
+ * Finds failures of the state machine, which no client sees if a background task sent the command.
+ */
 final class NodeLogs {
   private NodeLogs() {}
 
@@ -27,7 +29,9 @@ final class NodeLogs {
     try (Stream<String> lines = Files.lines(logFile, ISO_8859_1)) {
       return lines
           .filter(line -> line.contains("internal error in the command"))
-          .map(line -> Violation.of(Promise.RECOVERY, "A command failed with an internal error", logFile, line))
+          .map(line ->
+              Violation.of(
+                  Promise.RECOVERY, "A command failed with an internal error", logFile, line))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

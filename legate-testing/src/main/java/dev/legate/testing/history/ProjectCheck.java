@@ -16,7 +16,9 @@ final class ProjectCheck extends Check {
   void run() {
     Ledger projects = new Ledger(this, "project");
     for (Operation<CreateProject> creation : history.selectAll(CreateProject.class)) {
-if (!DeletionClient.isCreatedForDeletion(creation.project())) {projects.addAttempt(creation.project(), creation.action().id(), creation);}
+      if (!DeletionClient.isCreatedForDeletion(creation.project())) {
+        projects.addAttempt(creation.project(), creation.action().id(), creation);
+      }
     }
     for (ProjectState state : history.listReferenceStates()) {
       if (ProjectClient.isCreatedByClient(state.project())) {

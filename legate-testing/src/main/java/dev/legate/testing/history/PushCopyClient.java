@@ -41,11 +41,13 @@ final class PushCopyClient {
   private void pushDeleteAndCopy(TestProject project, List<String> capabilities) {
     PackBuilder pack = new PackBuilder();
     ObjectId id = SyntheticCommit.createRoot(pack, "data", context.drawBytes(64), "Start").id();
-    RefCommand creation = RefCommand.create("refs/heads/" + context.drawSite().name() + "/copied", id);
+    RefCommand creation =
+        RefCommand.create("refs/heads/" + context.drawSite().name() + "/copied", id);
     GitRequest request = new GitRequest(user, creation, pack, capabilities);
     RefChange change = BranchClient.toChange(creation);
     Operation<Push> original =
-        request.send(context.openSession(project), new Push(List.of(change), /* discardsCommits= */ false));
+        request.send(
+            context.openSession(project), new Push(List.of(change), /* discardsCommits= */ false));
     // A failed access check, or an unavailable node, refuses only its own copy.
     if (original.error().startsWith("HTTP ")) {
       return;
@@ -55,12 +57,16 @@ final class PushCopyClient {
     var _ = request.send(context.openSession(project), new CopyPush(change));
   }
 
-  private record GitRequest(TestUser user, RefCommand command, PackBuilder pack, List<String> capabilities) {
+  private record GitRequest(
+      TestUser user, RefCommand command, PackBuilder pack, List<String> capabilities) {
     <A extends Action> Operation<A> send(ClientSession session, A action) {
-      return session.execute(action, () -> {
-        BranchClient.requireAcknowledged(session.smartHttp(user).pushAsGit(command, pack.build(), capabilities));
-        return action;
-      });
+      return session.execute(
+          action,
+          () -> {
+            BranchClient.requireAcknowledged(
+                session.smartHttp(user).pushAsGit(command, pack.build(), capabilities));
+            return action;
+          });
     }
   }
 }

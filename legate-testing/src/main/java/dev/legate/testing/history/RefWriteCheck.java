@@ -1,8 +1,8 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.CopyPush;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.legate.testing.history.Action.CopyPush;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushWithRedirect;
 import java.util.Collections;
@@ -58,7 +58,8 @@ final class RefWriteCheck extends Check {
   /** The checks of the original cover a second effect, and an effect after a refusal. */
   private void checkCopy(Operation<CopyPush> copy) {
     RefChange change = copy.action().change();
-    boolean tookEffect = history.getReferenceState(copy.project()).getHistory(change.ref()).contains(change);
+    boolean tookEffect =
+        history.getReferenceState(copy.project()).getHistory(change.ref()).contains(change);
     if (copy.wasAcknowledged() && !tookEffect) {
       report(Promise.P1, "An acknowledged push was lost", copy);
     } else if (copy.outcome() == Outcome.REFUSED && tookEffect) {

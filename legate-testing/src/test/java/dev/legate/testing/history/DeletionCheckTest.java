@@ -16,20 +16,27 @@ class DeletionCheckTest {
   private static final String LATE_REF = "refs/heads/bangalore/after";
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {
-    "ACKNOWLEDGED | false | true | ''",
-    "ACKNOWLEDGED | false | false | A push was deleted with its project, without a notice",
-    "ACKNOWLEDGED | true | false | The deletion of a project did not complete",
-    "REFUSED | false | false | A refused deletion of a project took effect",
-    "REFUSED | true | false | ''",
-    "UNKNOWN | false | false | ''"
-  })
-  void comparesFinalStateWithOutcomeOfDeletion(Outcome outcome, boolean exists, boolean notified, String expectedSummary) {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ACKNOWLEDGED | false | true | ''",
+        "ACKNOWLEDGED | false | false | A push was deleted with its project, without a notice",
+        "ACKNOWLEDGED | true | false | The deletion of a project did not complete",
+        "REFUSED | false | false | A refused deletion of a project took effect",
+        "REFUSED | true | false | ''",
+        "UNKNOWN | false | false | ''"
+      })
+  void comparesFinalStateWithOutcomeOfDeletion(
+      Outcome outcome, boolean exists, boolean notified, String expectedSummary) {
     HistoryBuilder history = new HistoryBuilder();
     history.acknowledge(REPLICA, new PushAroundDeletion("refs/heads/bangalore/before"));
     history.add(PRIMARY, new DeleteProject(), outcome);
     history.acknowledge(REPLICA, new PushAroundDeletion(LATE_REF));
-    var state = new DeletionCheck.SiteState(PRIMARY, exists ? Set.of(PROJECT) : Set.of(), notified ? Set.of(new ProjectKey<>(PROJECT, LATE_REF)) : Set.of());
+    var state =
+        new DeletionCheck.SiteState(
+            PRIMARY,
+            exists ? Set.of(PROJECT) : Set.of(),
+            notified ? Set.of(new ProjectKey<>(PROJECT, LATE_REF)) : Set.of());
 
     assertThat(new DeletionCheck(history.build(), List.of(state)).findViolations())
         .map(Violation::summary)

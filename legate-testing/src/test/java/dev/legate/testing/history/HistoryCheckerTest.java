@@ -1,12 +1,12 @@
 package dev.legate.testing.history;
 
-import dev.legate.testing.history.Action.CopyPush;
 import static dev.legate.testing.history.HistoryBuilder.PRIMARY;
 import static dev.legate.testing.history.HistoryBuilder.REPLICA;
 import static dev.legate.testing.history.RefChange.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.CopyPush;
 import dev.legate.testing.history.Action.CreateProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Merge;
@@ -426,7 +426,8 @@ class HistoryCheckerTest {
 
   @Test
   void detectsRefusalInPlaceOfRedirect() {
-    history.add(REPLICA, new PushWithRedirect(REF, "a", ""), Outcome.REFUSED, "frankfurt is disconnected");
+    history.add(
+        REPLICA, new PushWithRedirect(REF, "a", ""), Outcome.REFUSED, "frankfurt is disconnected");
 
     assertViolations("AUTONOMY: A push was not redirected");
   }
@@ -437,7 +438,8 @@ class HistoryCheckerTest {
     history.add(REPLICA, new CopyPush(CREATE_A), Outcome.REFUSED);
     history.acknowledge(REPLICA, new CopyPush(A_TO_B));
 
-    assertViolations("P6: A push took effect, but its copy was refused", "P1: An acknowledged push was lost");
+    assertViolations(
+        "P6: A push took effect, but its copy was refused", "P1: An acknowledged push was lost");
   }
 
   @Test

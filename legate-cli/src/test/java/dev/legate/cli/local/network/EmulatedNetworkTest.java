@@ -15,11 +15,12 @@ class EmulatedNetworkTest {
   void higherBandwidthAppliesToBytesThatAreAlreadyWaiting() {
     NetworkConditions slow = new NetworkConditions(Duration.ZERO, 1_000, Set.of());
     EmulatedNetwork network = new EmulatedNetwork(slow);
-    FutureTask<Boolean> transfer = new FutureTask<>(() -> {
-      // This takes over two hours at the first bandwidth.
-      network.consumeBandwidth(new Route("frankfurt", "bangalore"), 1 << 20);
-      return true;
-    });
+    FutureTask<Boolean> transfer =
+        new FutureTask<>(() -> {
+          // This takes over two hours at the first bandwidth.
+          network.consumeBandwidth(new Route("frankfurt", "bangalore"), 1 << 20);
+          return true;
+        });
     Thread sender = Thread.startVirtualThread(transfer);
     await().atMost(TIMEOUT).until(() -> sender.getState() == Thread.State.TIMED_WAITING);
 
