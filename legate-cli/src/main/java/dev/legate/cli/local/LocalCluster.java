@@ -1,5 +1,6 @@
 package dev.legate.cli.local;
 
+import java.util.Iterator;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.LegateCommand;
 import dev.legate.cli.client.RestClient;
@@ -257,7 +258,11 @@ public final class LocalCluster {
     Polling.waitUntil(
         STARTUP_TIMEOUT,
         () -> {
-          probes.values().removeIf(BooleanSupplier::getAsBoolean);
+          // Only one process is polled at a time, because each answer delays a starting JVM.
+          Iterator<BooleanSupplier> pending = probes.values().iterator();
+          while (pending.hasNext() && pending.next().getAsBoolean()) {
+            pending.remove();
+          }
           for (ManagedProcess process : probes.keySet()) {
             if (!process.isRunning()) {
               throw createStartupFailure(process, "exited");

@@ -6,18 +6,23 @@ import java.util.function.BooleanSupplier;
 
 /** Waits for conditions of other processes, which offer no notification. */
 public final class Polling {
-  private static final Duration INTERVAL = Duration.ofMillis(50);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(50);
+  private static final Duration MAX_INTERVAL = Duration.ofMillis(500);
+
+  /** A long wait polls less often, and ends late by at most this fraction of its duration. */
+  private static final int INTERVAL_DIVISOR = 50;
 
   private Polling() {}
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
   public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (elapsedNanos > timeout.toNanos()) {
         return false;
       }
-      Uninterruptibles.sleepUninterruptibly(INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Math.clamp(elapsedNanos / INTERVAL_DIVISOR, MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos())));
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.SiteRpc;
@@ -112,8 +113,8 @@ final class PeerNode {
     }
     directContact = contact;
     // Opening a connection takes three round trips, which no request should pay for.
-    liveChannel.checkConnected();
-    bulkChannels.forEach(RpcChannel::checkConnected);
+    // One handshake at a time: a burst can delay the next heartbeat until it drops them all again.
+    var _ = liveChannel.checkConnected() && Iterables.all(bulkChannels, RpcChannel::checkConnected);
     return true;
   }
 
