@@ -1,6 +1,5 @@
 package dev.legate.cli.local;
 
-import java.util.Iterator;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.LegateCommand;
 import dev.legate.cli.client.RestClient;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

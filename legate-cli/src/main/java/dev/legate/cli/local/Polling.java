@@ -22,7 +22,12 @@ public final class Polling {
       if (elapsedNanos > timeout.toNanos()) {
         return false;
       }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Math.clamp(elapsedNanos / INTERVAL_DIVISOR, MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos())));
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofNanos(
+              Math.clamp(
+                  elapsedNanos / INTERVAL_DIVISOR,
+                  MIN_INTERVAL.toNanos(),
+                  MAX_INTERVAL.toNanos())));
     }
     return true;
   }

@@ -28,6 +28,8 @@ import picocli.CommandLine.Option;
 final class UpCommand extends LocalSubcommand implements Callable<Integer> {
   private static final List<String> DEFAULT_SITES = List.of("frankfurt", "bangalore");
   private static final int DEFAULT_NODE_COUNT = 3;
+  private static final List<String> QUICK_COMPILER_OPTIONS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m");
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Nodes per site. Default: 3.")
   private @Nullable Integer nodeCount;
@@ -86,15 +88,20 @@ final class UpCommand extends LocalSubcommand implements Callable<Integer> {
       overrides.put(entry.getKey(), new YAMLMapper().readValue(entry.getValue(), Object.class));
     }
     if (!LocalCluster.exists(directory)) {
+      List<String> siteNames = Objects.requireNonNullElse(sites, DEFAULT_SITES);
+      int nodesPerSite = Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT);
+      // The optimizing compilers would double the start-up time of nodes that share processors.
+      boolean sharesProcessors =
+          Runtime.getRuntime().availableProcessors() < siteNames.size() * nodesPerSite;
       ClusterSpec spec =
           new ClusterSpec(
-              Objects.requireNonNullElse(sites, DEFAULT_SITES),
-              Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
+              siteNames,
+              nodesPerSite,
               /* spareNodeCount= */ 0,
               /* spareSites= */ List.of(),
               /* isPartitionable= */ false,
               overrides,
-              jvmOptions);
+              jvmOptions.isEmpty() && sharesProcessors ? QUICK_COMPILER_OPTIONS : jvmOptions);
       return LocalCluster.create(
           directory, spec, basePort == null ? OptionalInt.empty() : OptionalInt.of(basePort));
     }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerClient implements AutoCloseable {
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(25);
+  private static final Duration IDLE_WATCHDOG_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_CALLS_PER_PEER = 256;
   private static final int MAX_IDLE_CONNECTIONS_PER_PEER = 64;
 
@@ -176,7 +177,8 @@ final class PeerClient implements AutoCloseable {
 
   private void watchCalls() {
     while (!closed || !activeCalls.isEmpty()) {
-      Uninterruptibles.sleepUninterruptibly(WATCHDOG_INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(
+          activeCalls.isEmpty() ? IDLE_WATCHDOG_INTERVAL : WATCHDOG_INTERVAL);
       activeCalls.forEach((connection, call) -> {
         if (call.overdue().getAsBoolean() && activeCalls.remove(connection, call)) {
           connection.close();

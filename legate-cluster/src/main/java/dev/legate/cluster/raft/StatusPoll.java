@@ -2,6 +2,8 @@ package dev.legate.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.MemberStatus;
 import java.time.Duration;
@@ -19,7 +21,12 @@ import java.util.function.Function;
  * Polls a group's members until their statuses, all taken after the poll began, decide a question.
  */
 final class StatusPoll {
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(20);
+
+  /** Members that are still starting need the processors more than frequent polls do. */
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(250);
+
+  private static final int ELAPSED_TIME_DIVISOR = 20;
 
   private record Answer(String node, Optional<MemberStatus> status) {}
 
@@ -29,6 +36,7 @@ final class StatusPoll {
   private final Map<String, MemberStatus> statuses = new LinkedHashMap<>();
   private final Set<String> pending = new HashSet<>();
   private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
 
   /** Polls the expected members and all members that their answers name. */
   StatusPoll(ConsensusNode consensus, int groupId) {
@@ -68,7 +76,12 @@ final class StatusPoll {
       return result;
     }
     nodes.forEach(this::requestStatus);
-    Deadline roundEnd = Deadline.after(ROUND_INTERVAL);
+    Deadline roundEnd =
+        Deadline.after(
+            Comparators.max(
+                MIN_ROUND_INTERVAL,
+                Comparators.min(
+                    MAX_ROUND_INTERVAL, stopwatch.elapsed().dividedBy(ELAPSED_TIME_DIVISOR))));
     do {
       Answer answer = answers.poll(roundEnd.getRemaining().toNanos(), NANOSECONDS);
       if (answer == null) {

@@ -30,7 +30,12 @@ public final class Placements {
   }
 
   public static Optional<TopologyNode> findNode(Topology topology, String name) {
-    return topology.getNodesList().stream().filter(node -> node.getName().equals(name)).findAny();
+    for (TopologyNode node : topology.getNodesList()) {
+      if (node.getName().equals(name)) {
+        return Optional.of(node);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the IDs of the shards that can hold projects. */

@@ -1,7 +1,7 @@
 package dev.legate.federation.link;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.SiteRpc;
 import dev.legate.cluster.rpc.RpcChannel;

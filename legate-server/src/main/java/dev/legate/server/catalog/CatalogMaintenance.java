@@ -43,6 +43,7 @@ final class CatalogMaintenance implements AutoCloseable {
   private final Clock clock;
   private final PeriodicTask task;
   private Deadline nextPurge = Deadline.after(Duration.ZERO);
+  private boolean hasFirstAdmin;
 
   CatalogMaintenance(
       Catalog catalog,
@@ -74,8 +75,11 @@ final class CatalogMaintenance implements AutoCloseable {
     if (!cluster.isReady() || !cluster.catalog().exists()) {
       return;
     }
-    if (federation.isPrimary() && config.firstAdmin() != null && catalog.view().isEmpty()) {
-      createFirstAdmin(config.firstAdmin());
+    if (!hasFirstAdmin && federation.isPrimary() && config.firstAdmin() != null) {
+      if (catalog.view().isEmpty()) {
+        createFirstAdmin(config.firstAdmin());
+      }
+      hasFirstAdmin = true;
     }
     if (isCoordinator() && federation.sites().stream().allMatch(federation::isConnected)) {
       closer.resumeClosings();
