@@ -39,8 +39,7 @@ public final class CatalogStateMachine {
       case UPDATE_TEAM -> teams.updateTeam(command.getUpdateTeam());
       case DELETE_TEAM -> teams.deleteTeam(command.getDeleteTeam());
       case PUT_MEMBERSHIP -> teams.putMembership(command.getPutMembership());
-      case DELETE_MEMBERSHIP ->
-          teams.deleteMembership(command.getDeleteMembership(), command.getFirstProjectId());
+      case DELETE_MEMBERSHIP -> teams.deleteMembership(command);
       case CREATE_PROJECT -> projects.createProject(command.getCreateProject());
       case UPDATE_PROJECT -> projects.updateProject(command.getUpdateProject());
       case PUT_GRANT -> projects.putGrant(command.getPutGrant());

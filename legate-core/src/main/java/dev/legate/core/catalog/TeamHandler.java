@@ -5,6 +5,7 @@ import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Refusal.Code;
@@ -79,7 +80,8 @@ final class TeamHandler {
     }
   }
 
-  void deleteMembership(Membership membership, long firstProjectId) {
+  void deleteMembership(CatalogCommand command) {
+    Membership membership = command.getDeleteMembership();
     long userId = membership.getUserId();
     long organizationId = membership.getOrganizationId();
     Optional<Membership> held =
@@ -90,7 +92,8 @@ final class TeamHandler {
     requireRemainingOwner(held.get());
     if (membership.getTeamId() != 0
         || (removeTeamMemberships(catalog.streamTeamMemberships(userId, organizationId))
-            && removeDirectGrants(membership, firstProjectId))) {
+            && (command.getKeepGrants()
+                || removeDirectGrants(membership, command.getFirstProjectId())))) {
       transaction.remove(CatalogChange.newBuilder().setMembership(held.get()));
     }
   }

@@ -39,6 +39,7 @@ public final class Protection {
           "a branch pattern needs 1 to %d characters and no empty segment"
               .formatted(MAX_PATTERN_LENGTH));
     }
+    requireExpectedRule(context, rule);
     List<ProtectionRule> otherRules = listOtherRules(context.view(), text);
     if (otherRules.size() >= MAX_RULE_COUNT) {
       throw new RefusedException(
@@ -54,6 +55,22 @@ public final class Protection {
     context.emit(
         Change.newBuilder()
             .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
+  }
+
+  private static void requireExpectedRule(CommandContext context, ProtectionRule rule) {
+    ProtectionRule stored =
+        context.view().state().getProtectionRulesList().stream()
+            .filter(candidate -> candidate.getPattern().equals(rule.getPattern()))
+            .findFirst()
+            .orElse(ProtectionRule.getDefaultInstance());
+    if (context.command().hasExpectedRule()
+        && !stored.equals(context.command().getExpectedRule())
+        && !stored.equals(rule)) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "someone else has just changed the rule for %s; nothing was saved"
+              .formatted(rule.getPattern()));
+    }
   }
 
   public static void protectDefaultBranch(CommandContext context, String branch) {

@@ -127,6 +127,17 @@ class LeasesTest extends TwoSiteFixture {
         .containsExactly("bangalore", "frankfurt");
   }
 
+  @Test
+  void replacesOnlyTheExpectedRule() {
+    ProtectionRule strict =
+        ProtectionRule.newBuilder().setPattern("qa").setRequiredApprovals(2).build();
+    ProtectionRule none = ProtectionRule.getDefaultInstance();
+    frankfurt.accept(Command.newBuilder().setProtect(strict).setExpectedRule(none));
+
+    frankfurt.expectRefusal(buildProtect("qa").setExpectedRule(none), Code.CONFLICT);
+    frankfurt.accept(buildProtect("qa").setExpectedRule(strict));
+  }
+
   private static Command.Builder buildProtect(String pattern) {
     return Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern(pattern));
   }

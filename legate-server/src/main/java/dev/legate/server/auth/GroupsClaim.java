@@ -12,6 +12,13 @@ record GroupsClaim(Map<String, ?> claims, String name) {
   private static final CharMatcher SEPARATORS =
       CharMatcher.anyOf(",;|[").or(CharMatcher.whitespace());
 
+  /**
+   * A missing scope omits the claim too, so only changes that a later sign-in undoes may follow.
+   */
+  boolean isOmitted() {
+    return claims.get(name) == null;
+  }
+
   /** Returns all groups of the user, or empty if the token does not state them unambiguously. */
   Optional<Set<String>> readGroups(Set<String> mirroredGroups) {
     // Entra ID sends one of these in place of a long list.

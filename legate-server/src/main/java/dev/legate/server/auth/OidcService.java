@@ -130,7 +130,7 @@ public final class OidcService {
         execute(
             inGroup
                 ? CatalogCommand.newBuilder().setPutMembership(membership)
-                : describeDeparture(view, membership));
+                : describeDeparture(view, membership).setKeepGrants(claim.isOmitted()));
       }
     }
   }

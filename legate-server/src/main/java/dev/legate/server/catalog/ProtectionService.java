@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StatusReporter;
@@ -75,8 +76,16 @@ public final class ProtectionService {
         .findFirst();
   }
 
-  /** Adds {@code rule}, or replaces the rule with the same pattern. */
-  public void putRule(ProjectAccess access, ProtectionRule rule, String requestId) {
+  /**
+   * Adds {@code rule}, or replaces the rule with the same pattern.
+   *
+   * @param expectedRule the only rule that may be replaced; the default instance for none
+   */
+  public void putRule(
+      ProjectAccess access,
+      ProtectionRule rule,
+      Optional<ProtectionRule> expectedRule,
+      String requestId) {
     access.require(Permission.ADMIN);
     if (rule.getRequiredApprovals() < 0 || rule.getRequiredApprovals() > MAX_REQUIRED_APPROVALS) {
       throw new RefusedException(
@@ -108,8 +117,9 @@ public final class ProtectionService {
                       Code.INVALID, "the reporter %s is not a user".formatted(reporter.getLogin())))
               .getLogin());
     }
-    requireAccepted(
-        federation.execute(access.newCommand(requestId).setProtect(normalized).build()));
+    Command.Builder command = access.newCommand(requestId).setProtect(normalized);
+    expectedRule.ifPresent(command::setExpectedRule);
+    requireAccepted(federation.execute(command.build()));
   }
 
   public void deleteRule(ProjectAccess access, String pattern, String requestId) {

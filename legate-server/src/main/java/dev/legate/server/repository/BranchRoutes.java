@@ -124,7 +124,7 @@ final class BranchRoutes {
         request
             .readBody(ProtectionInput.class)
             .toRule(request.pathParam("branch"), request.access().project(), catalog.syncView());
-    protection.putRule(request.access(), rule, request.requestId());
+    protection.putRule(request.access(), rule, Optional.empty(), request.requestId());
     request.respond(renderProtection(request, rule.getPattern(), List.of(rule)));
   }
 

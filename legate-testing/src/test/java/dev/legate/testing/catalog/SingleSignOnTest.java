@@ -115,9 +115,19 @@ class SingleSignOnTest {
                 Map.of("src1", Map.of("endpoint", "https://graph.example.com/groups"))),
         "first");
     assertTeamAfterSignIn(Map.of("groups", List.of("second")), "second");
+    assertThat(signIn(Map.of("sub", "6", "preferred_username", "meera")).statusCode())
+        .isEqualTo(200);
+    assertTeamAfterSignIn(Map.of("groups", List.of("second")), "second");
 
     assertThat(admin.get(collaborator + "/permission").path("permission").asText())
         .isEqualTo("write");
+
+    assertThat(
+            signIn(Map.of("sub", "6", "preferred_username", "meera", "groups", List.of("other")))
+                .statusCode())
+        .isEqualTo(200);
+    assertThat(admin.get(collaborator + "/permission").path("permission").asText())
+        .isEqualTo("none");
   }
 
   @Test

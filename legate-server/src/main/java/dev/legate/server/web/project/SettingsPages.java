@@ -172,7 +172,7 @@ public final class SettingsPages {
     if (stored.isPresent() && !stored.get().equals(rule)) {
       throw HttpError.invalid("The pattern " + pattern + " already has a rule. Edit that one.");
     }
-    putRule(request, rule);
+    putRule(request, rule, ProtectionRule.getDefaultInstance());
   }
 
   private void updateRule(RequestContext request) {
@@ -180,7 +180,10 @@ public final class SettingsPages {
         protection
             .findRule(request.access(), Form.fromBody(request).get("pattern"))
             .orElseThrow(() -> HttpError.notFound("This rule has been deleted."));
-    putRule(request, applyChanges(toFormValues(stored).readChanges(request), stored.toBuilder()));
+    putRule(
+        request,
+        applyChanges(toFormValues(stored).readChanges(request), stored.toBuilder()),
+        stored);
   }
 
   private static ProtectionRule applyChanges(Form form, ProtectionRule.Builder rule) {
@@ -219,8 +222,8 @@ public final class SettingsPages {
         .build();
   }
 
-  private void putRule(RequestContext request, ProtectionRule rule) {
-    protection.putRule(request.access(), rule, request.requestId());
+  private void putRule(RequestContext request, ProtectionRule rule, ProtectionRule expectedRule) {
+    protection.putRule(request.access(), rule, Optional.of(expectedRule), request.requestId());
     pages.redirect(request, getSettingsUrl(request, "/protection"));
   }
 
