@@ -259,11 +259,15 @@ paths:
     parameters:
       - {name: shard, in: path, required: true, schema: {type: integer}}
       - {name: node, in: path, required: true, schema: {type: string}}
-    get:
+    post:
       operationId: getBackupState
-      summary: Download the rows of a shard and the list of its files
+      summary: Download the changed rows of a shard and the list of its files
       tags: [Nodes]
       x-access: site_admin
+      requestBody:
+        description: The raw SHA-256 hashes of the chunks of rows that the client has, in ascending order
+        content:
+          application/octet-stream: {}
       responses:
         "200":
           description: OK

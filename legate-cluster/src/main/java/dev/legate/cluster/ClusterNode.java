@@ -121,7 +121,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                 "catalog-refresh",
                 context.config().maxCatalogStaleness().dividedBy(10),
                 catalog::sync),
-            scheduler.createTask("replica-placement", Duration.ofMillis(100), shards::reconcile),
+            scheduler.createTask(
+                "replica-placement",
+                Duration.ofMillis(100),
+                () -> shards.reconcile(runningRequests)),
             scheduler.createTask(
                 "topology-controller", Duration.ofMillis(200), controller::advance),
             scheduler.createTask(

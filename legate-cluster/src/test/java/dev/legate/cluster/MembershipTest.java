@@ -8,7 +8,9 @@ import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
+import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
+import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.catalog.CatalogView;
@@ -114,6 +116,24 @@ class MembershipTest {
         assertThat(countProjectReplicas(site, "a")).containsEntry("c", 1L);
       }
       TestSite.waitUntil(() -> site.getNode("a").listRemovedNodes().contains("c"));
+    }
+  }
+
+  @Test
+  void shardsLeaveNodeWithFullDisk() throws IOException {
+    try (TestSite site =
+        TestSite.create(directory, ClusterConfig.defaults(), 4, "a", "b", "c", "d")) {
+      writeProjects(site, "a");
+      site.stop("d");
+      site.simulateFullDisk("d");
+      site.start("d");
+
+      TestSite.waitUntil(() ->
+          GroupDirectory.listGroupIds(site.getDataDirectory("d")).stream()
+              .allMatch(id -> id == SiteCluster.METADATA_SHARD_ID));
+
+      assertThat(countProjectReplicas(site, "a")).containsEntry("d", 0L);
+      assertProjectsReadable(site, "a");
     }
   }
 
@@ -230,6 +250,26 @@ class MembershipTest {
     content[100] ^= 1;
     Files.write(manifestFile, content);
     assertThatThrownBy(() -> Backup.open(file)).hasMessageContaining("not an intact Legate backup");
+  }
+
+  @Test
+  void laterBackupDownloadsOnlyChangedRows() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a")) {
+      for (int index = 0; index < 100; index++) {
+        site.write("a", 1, "key-" + index, "x".repeat(40_000));
+      }
+      BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+      BackupSource source = site.getNode("a").createBackupSource();
+      long firstBytes = new BackupWriter(source, backups, 2, _ -> {}).writeBackup().addedBytes();
+      site.write("a", 1, "key-50", "changed");
+
+      BackupWriter.Result second = new BackupWriter(source, backups, 2, _ -> {}).writeBackup();
+
+      assertThat(firstBytes).isGreaterThan(4_000_000);
+      assertThat(second.totalBytes()).isGreaterThan(3_900_000);
+      assertThat(second.addedBytes()).isBetween(1L, 500_000L);
+      assertThat(backups.verifyBackups()).isEmpty();
+    }
   }
 
   @Test

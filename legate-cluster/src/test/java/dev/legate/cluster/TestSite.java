@@ -24,6 +24,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class TestSite implements AutoCloseable {
   private final ClusterConfig config;
   private final CertificateAuthority authority;
   private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
+  private final Map<String, StorageConfig> storageConfigs = new HashMap<>();
   private final Map<String, RunningNode> running = new ConcurrentHashMap<>();
   private final List<NodeAddress> founders;
 
@@ -159,10 +161,17 @@ final class TestSite implements AutoCloseable {
     return admission.startRequest("asha", 0);
   }
 
+  /** From its next start, {@code node} requires more free space than any disk has. */
+  void simulateFullDisk(String node) {
+    Duration day = Duration.ofDays(1);
+    storageConfigs.put(
+        node, new StorageConfig(16 << 20, 1 << 20, 1 << 20, 1L << 60, 512, 1 << 20, 1, day, day));
+  }
+
   NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
         settings.get(node),
-        StorageConfig.defaults(),
+        storageConfigs.getOrDefault(node, StorageConfig.defaults()),
         admission,
         Scheduler.withSystemClock(),
         new SimpleMeterRegistry());

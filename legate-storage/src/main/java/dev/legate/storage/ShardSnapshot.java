@@ -27,6 +27,11 @@ import java.util.TreeSet;
 
 /** The state of a shard after one commit. It is cheap and does not block later commits. */
 public final class ShardSnapshot implements AutoCloseable {
+  /** Receives the frames of a snapshot. */
+  public interface FrameVisitor {
+    void visit(SnapshotFrame frame) throws IOException;
+  }
+
   private final ShardStore shard;
   private final DatabaseSnapshot view;
   private final ShardKeyspaces keyspaces;
@@ -67,9 +72,9 @@ public final class ShardSnapshot implements AutoCloseable {
     }
   }
 
-  /** Writes the state, and lists the files without their content. */
-  public void writeStateTo(OutputStream output) throws IOException {
-    SnapshotCodec.write(this, shard, SnapshotFrame.File::getSize, output);
+  /** Visits the frames that {@link #writeTo} writes, without the content of the files. */
+  public void visitFrames(FrameVisitor visitor) throws IOException {
+    SnapshotCodec.visitFrames(this, visitor);
   }
 
   @Override

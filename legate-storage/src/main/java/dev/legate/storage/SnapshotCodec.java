@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.ShardSnapshot.FrameVisitor;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
@@ -35,27 +36,47 @@ final class SnapshotCodec {
       OutputStream target)
       throws IOException {
     var output = new BufferedOutputStream(target, BUFFER_BYTES);
-    SnapshotFrame.newBuilder()
-        .setFormatVersion(FormatVersion.CURRENT)
-        .build()
-        .writeDelimitedTo(output);
-    writeEntries(
+    visitFrames(
+        snapshot,
+        frame -> {
+          if (frame.hasFile()) {
+            writeFile(shard, frame.getFile(), offsets.applyAsLong(frame.getFile()), output);
+          } else {
+            frame.writeDelimitedTo(output);
+          }
+        });
+    output.flush();
+  }
+
+  static void visitFrames(ShardSnapshot snapshot, FrameVisitor visitor) throws IOException {
+    visitor.visit(SnapshotFrame.newBuilder().setFormatVersion(FormatVersion.CURRENT).build());
+    visitEntries(
         snapshot.getView(),
         snapshot.getKeyspaces().state(),
         SnapshotFrame.newBuilder()::setStateEntry,
-        output);
-    writeEntries(
+        visitor);
+    visitEntries(
         snapshot.getView(),
         snapshot.getKeyspaces().objects(),
         SnapshotFrame.newBuilder()::setObjectEntry,
-        output);
-    writeFiles(snapshot, shard, offsets, output);
+        visitor);
+    for (long projectId : snapshot.listProjectIds()) {
+      for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
+        SnapshotFrame.File.Builder header =
+            SnapshotFrame.File.newBuilder()
+                .setProjectId(projectId)
+                .setKind(file.getKindValue())
+                .setSha256(file.getSha256())
+                .setSize(file.getSize());
+        visitor.visit(SnapshotFrame.newBuilder().setFile(header).build());
+      }
+    }
     LogPosition position = snapshot.position();
-    SnapshotFrame.newBuilder()
-        .setEnd(SnapshotFrame.End.newBuilder().setTerm(position.term()).setIndex(position.index()))
-        .build()
-        .writeDelimitedTo(output);
-    output.flush();
+    visitor.visit(
+        SnapshotFrame.newBuilder()
+            .setEnd(
+                SnapshotFrame.End.newBuilder().setTerm(position.term()).setIndex(position.index()))
+            .build());
   }
 
   /** Stores the entries in {@code target} and the files in the shard. Returns the position. */
@@ -81,25 +102,25 @@ final class SnapshotCodec {
     }
   }
 
-  private static void writeEntries(
+  private static void visitEntries(
       DatabaseView view,
       Keyspace keyspace,
       Function<SnapshotFrame.Entry, SnapshotFrame.Builder> toFrame,
-      OutputStream output)
+      FrameVisitor visitor)
       throws IOException {
     try {
       view.scanAll(
           keyspace,
           (key, value) -> {
             try {
-              toFrame
-                  .apply(
-                      SnapshotFrame.Entry.newBuilder()
-                          .setKey(ByteString.copyFrom(key))
-                          .setValue(ByteString.copyFrom(value))
-                          .build())
-                  .build()
-                  .writeDelimitedTo(output);
+              visitor.visit(
+                  toFrame
+                      .apply(
+                          SnapshotFrame.Entry.newBuilder()
+                              .setKey(ByteString.copyFrom(key))
+                              .setValue(ByteString.copyFrom(value))
+                              .build())
+                      .build());
               return true;
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -125,35 +146,21 @@ final class SnapshotCodec {
     }
   }
 
-  private static void writeFiles(
-      ShardSnapshot snapshot,
-      ShardStore shard,
-      ToLongFunction<SnapshotFrame.File> offsets,
-      OutputStream output)
+  private static void writeFile(
+      ShardStore shard, SnapshotFrame.File header, long offset, OutputStream output)
       throws IOException {
-    for (long projectId : snapshot.listProjectIds()) {
-      FileStore files = shard.objects(projectId).files();
-      for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
-        SnapshotFrame.File header =
-            SnapshotFrame.File.newBuilder()
-                .setProjectId(projectId)
-                .setKind(file.getKindValue())
-                .setSha256(file.getSha256())
-                .setSize(file.getSize())
-                .build();
-        long offset = offsets.applyAsLong(header);
-        SnapshotFrame.newBuilder()
-            .setFile(header.toBuilder().setOffset(offset))
-            .build()
-            .writeDelimitedTo(output);
-        if (offset == file.getSize()) {
-          continue;
-        }
-        try (InputStream content =
-            offset == 0 ? files.openReferenced(file) : files.open(file, offset)) {
-          content.transferTo(output);
-        }
-      }
+    SnapshotFrame.newBuilder()
+        .setFile(header.toBuilder().setOffset(offset))
+        .build()
+        .writeDelimitedTo(output);
+    if (offset == header.getSize()) {
+      return;
+    }
+    FileStore files = shard.objects(header.getProjectId()).files();
+    StoredFile file = FileStore.toStoredFile(header);
+    try (InputStream content =
+        offset == 0 ? files.openReferenced(file) : files.open(file, offset)) {
+      content.transferTo(output);
     }
   }
 }

@@ -41,7 +41,7 @@ public final class BackupCommand {
       name = "create",
       description = {
         "Add a backup of the whole site, which keeps serving, to a directory.",
-        "Files that the directory has from earlier backups are not downloaded again."
+        "Rows and files that the directory has from earlier backups are not downloaded again."
       })
   void createBackup(
       @Mixin ClientOptions options,
@@ -81,7 +81,7 @@ public final class BackupCommand {
               .put("site", result.site())
               .put("size", result.totalBytes())
               .put("addedSize", result.addedBytes()),
-          "Wrote a backup of site %s to %s (%d bytes, of which %d are new)"
+          "Wrote a backup of site %s to %s (%d bytes, of which %d were downloaded)"
               .formatted(
                   result.site(), result.manifestFile(), result.totalBytes(), result.addedBytes()));
     }

@@ -3,11 +3,13 @@ package dev.legate.cli.cluster;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.backup.BackupSource;
+import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.server.http.Json;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpRequest;
 
 /** Reads a site through its REST API. */
 record RestBackupSource(RestClient client) implements BackupSource {
@@ -19,29 +21,36 @@ record RestBackupSource(RestClient client) implements BackupSource {
   }
 
   @Override
-  public InputStream openState(int shardId, String node) throws IOException {
-    return openStream(shardId, node, "state");
+  public InputStream openState(int shardId, String node, KnownChunks known) throws IOException {
+    return openStream(
+        newRequest(shardId, node, "state")
+            .header("Content-Type", "application/octet-stream")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(known.hashes().toByteArray())));
   }
 
   @Override
   public InputStream openFile(int shardId, String node, SnapshotFrame.File file)
       throws IOException {
     return openStream(
-        shardId,
-        node,
-        "files/%s?project=%s&kind=%s&size=%s"
-            .formatted(
-                file.getSha256(),
-                file.getProjectId(),
-                FileStore.toStoredFile(file).getKind(),
-                file.getSize()));
+        newRequest(
+            shardId,
+            node,
+            "files/%s?project=%s&kind=%s&size=%s"
+                .formatted(
+                    file.getSha256(),
+                    file.getProjectId(),
+                    FileStore.toStoredFile(file).getKind(),
+                    file.getSize())));
   }
 
-  private InputStream openStream(int shardId, String node, String resource) throws IOException {
-    String path =
-        "%s/shards/%s/nodes/%s/%s".formatted(BACKUPS, shardId, RestClient.encode(node), resource);
+  private HttpRequest.Builder newRequest(int shardId, String node, String resource) {
+    return client.newRequest(
+        "%s/shards/%s/nodes/%s/%s".formatted(BACKUPS, shardId, RestClient.encode(node), resource));
+  }
+
+  private InputStream openStream(HttpRequest.Builder request) throws IOException {
     try {
-      return client.openStream(client.newRequest(path).build());
+      return client.openStream(request.build());
     } catch (CommandException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -199,7 +199,8 @@ public final class BackupDirectory {
         .toList();
   }
 
-  private boolean verifyBlob(Blob blob) throws IOException {
+  /** Returns whether the directory has {@code blob} intact, and sets a damaged file aside. */
+  boolean verifyBlob(Blob blob) throws IOException {
     try {
       blobs.get(blob).copyTo(OutputStream.nullOutputStream());
       return true;

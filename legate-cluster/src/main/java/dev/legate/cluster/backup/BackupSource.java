@@ -18,9 +18,9 @@ public interface BackupSource {
 
   /**
    * Opens a snapshot with every write acknowledged before the call. It lists the shard's files at
-   * {@code node}, without their content.
+   * {@code node}, without their content, and is the output of {@link StateChunks#split}.
    */
-  InputStream openState(int shardId, String node) throws IOException;
+  InputStream openState(int shardId, String node, KnownChunks known) throws IOException;
 
   /** Fails if a repack has deleted {@code file} since the snapshot that listed it. */
   InputStream openFile(int shardId, String node, SnapshotFrame.File file) throws IOException;

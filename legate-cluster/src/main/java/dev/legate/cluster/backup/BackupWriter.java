@@ -1,10 +1,12 @@
 package dev.legate.cluster.backup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.backup.BackupSource.Plan;
 import dev.legate.cluster.backup.BackupSource.ShardNodes;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.cluster.proto.BackupChunk;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.proto.BackupManifest.Blob;
 import dev.legate.cluster.raft.GroupDirectory;
@@ -12,7 +14,7 @@ import dev.legate.core.FormatVersion;
 import dev.legate.storage.proto.SnapshotFrame;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -26,7 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Adds one backup to a directory, downloading only the files that the directory lacks. */
+/** Adds one backup to a directory, downloading only the rows and files that the directory lacks. */
 public final class BackupWriter {
   /** Another node has other packs, so changing the source costs a full copy of the shard. */
   private static final int ATTEMPTS_PER_NODE = 3;
@@ -34,7 +36,7 @@ public final class BackupWriter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
-  /** A finished backup of {@code totalBytes}, of which {@code addedBytes} were new. */
+  /** A finished backup of {@code totalBytes}, of which {@code addedBytes} were downloaded. */
   public record Result(Path manifestFile, String site, long totalBytes, long addedBytes) {}
 
   private final BackupSource source;
@@ -43,6 +45,7 @@ public final class BackupWriter {
   private final Semaphore connections;
   private final Consumer<String> retryListener;
   private final Map<Integer, BackupManifest.Shard> copiedShards = new ConcurrentHashMap<>();
+  private final Map<Integer, List<String>> latestNodes = new ConcurrentHashMap<>();
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicLong addedBytes = new AtomicLong();
 
@@ -61,11 +64,18 @@ public final class BackupWriter {
   /** Saves every write acknowledged before the call. The caller holds the directory's lock. */
   public Result writeBackup() throws IOException {
     long startedAtMillis = System.currentTimeMillis();
-    Plan plan = source.planBackup();
+    Plan plan = renewPlan();
     try (Scheduler scheduler = Scheduler.withSystemClock()) {
-      scheduler.repeat("backup-hold", HOLD_INTERVAL, source::planBackup);
+      scheduler.repeat("backup-hold", HOLD_INTERVAL, this::renewPlan);
       return copySite(plan, startedAtMillis);
     }
+  }
+
+  @CanIgnoreReturnValue
+  private Plan renewPlan() throws IOException {
+    Plan plan = source.planBackup();
+    plan.shards().forEach(shard -> latestNodes.put(shard.id(), shard.nodes()));
+    return plan;
   }
 
   private Result copySite(Plan firstPlan, long startedAtMillis) throws IOException {
@@ -81,9 +91,9 @@ public final class BackupWriter {
               .formatted(previous.getSite(), plan.site()));
     }
     copyShards(plan, previous);
-    for (Plan next = source.planBackup();
+    for (Plan next = renewPlan();
         next.placementEpoch() != plan.placementEpoch();
-        next = source.planBackup()) {
+        next = renewPlan()) {
       retryListener.accept("Projects moved between shards during the backup");
       plan = next;
       copyShards(plan, previous);
@@ -111,17 +121,18 @@ public final class BackupWriter {
 
   /** An attempt keeps what it has downloaded, so the one after a concurrent repack is short. */
   private void copyShard(ShardNodes shard, BackupManifest previous) throws IOException {
-    List<String> nodes = shard.nodes();
-    int previousIndex =
-        nodes.indexOf(
-            previous
-                .getShardsOrDefault(shard.id(), BackupManifest.Shard.getDefaultInstance())
-                .getNode());
+    BackupManifest.Shard earlier =
+        copiedShards.getOrDefault(
+            shard.id(),
+            previous.getShardsOrDefault(shard.id(), BackupManifest.Shard.getDefaultInstance()));
+    int previousIndex = shard.nodes().indexOf(earlier.getNode());
     int firstIndex = previousIndex >= 0 ? previousIndex : shard.id();
     for (int attempt = 0; ; attempt++) {
+      // The shard can move to other nodes during a long backup.
+      List<String> nodes = latestNodes.getOrDefault(shard.id(), shard.nodes());
       String node = nodes.get((firstIndex + attempt / ATTEMPTS_PER_NODE) % nodes.size());
       try {
-        copyShardFrom(shard.id(), node);
+        copyShardFrom(shard.id(), node, earlier.getChunksList());
         return;
       } catch (IOException e) {
         String message =
@@ -135,17 +146,16 @@ public final class BackupWriter {
     }
   }
 
-  private void copyShardFrom(int shardId, String node) throws IOException {
-    Map<Blob, SnapshotFrame.File> files = new LinkedHashMap<>();
+  private void copyShardFrom(int shardId, String node, List<Blob> earlierChunks)
+      throws IOException {
     List<Blob> chunks;
     connections.acquireUninterruptibly();
-    try (InputStream state = new BufferedInputStream(source.openState(shardId, node))) {
-      chunks =
-          StateChunks.split(
-              state, this::storeChunk, file -> files.put(BlobStore.toBlob(file), file));
+    try {
+      chunks = copyChunks(shardId, node, earlierChunks);
     } finally {
       connections.release();
     }
+    Map<Blob, SnapshotFrame.File> files = listFiles(chunks);
     Parallel.forEach(files.values(), connections, file -> copyFile(shardId, node, file));
     copiedShards.put(
         shardId, BackupManifest.Shard.newBuilder().setNode(node).addAllChunks(chunks).build());
@@ -153,10 +163,39 @@ public final class BackupWriter {
     files.keySet().forEach(file -> totalBytes.addAndGet(file.getSize()));
   }
 
-  private void storeChunk(Blob chunk, byte[] content) throws IOException {
-    if (!blobs.contains(chunk)) {
-      addBlob(chunk, new ByteArrayInputStream(content));
+  private List<Blob> copyChunks(int shardId, String node, List<Blob> earlierChunks)
+      throws IOException {
+    List<Blob> intact = new ArrayList<>();
+    for (Blob chunk : earlierChunks) {
+      if (directory.verifyBlob(chunk)) {
+        intact.add(chunk);
+      }
     }
+    List<Blob> chunks = new ArrayList<>();
+    try (InputStream state =
+        new BufferedInputStream(source.openState(shardId, node, KnownChunks.of(intact)))) {
+      for (BackupChunk chunk; (chunk = BackupChunk.parseDelimitedFrom(state)) != null; ) {
+        if (chunk.hasContent()) {
+          addBlob(chunk.getBlob(), chunk.getContent().newInput());
+        }
+        chunks.add(chunk.getBlob());
+      }
+    }
+    return chunks;
+  }
+
+  private Map<Blob, SnapshotFrame.File> listFiles(List<Blob> chunks) throws IOException {
+    Map<Blob, SnapshotFrame.File> files = new LinkedHashMap<>();
+    for (Blob chunk : chunks) {
+      for (SnapshotFrame frame : StateChunks.readFrames(blobs, chunk)) {
+        if (frame.hasFile()) {
+          files.put(BlobStore.toBlob(frame.getFile()), frame.getFile());
+        } else if (frame.hasEnd()) {
+          return files;
+        }
+      }
+    }
+    throw new EOFException("The snapshot ends before its last frame");
   }
 
   private void copyFile(int shardId, String node, SnapshotFrame.File file) throws IOException {

@@ -46,8 +46,8 @@ public final class SiteBackupSource implements BackupSource {
   }
 
   @Override
-  public InputStream openState(int shardId, String node) {
-    return getShard(shardId).downloadState(node);
+  public InputStream openState(int shardId, String node, KnownChunks known) {
+    return getShard(shardId).downloadState(node, known.hashes());
   }
 
   @Override

@@ -3,58 +3,39 @@ package dev.legate.cluster.backup;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.BackupChunk;
 import dev.legate.cluster.proto.BackupManifest.Blob;
+import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Splits a shard's snapshot into chunks of whole frames, and joins them again. The keys choose the
  * boundaries, so a changed row leaves all other chunks as they were in the previous backup.
  */
-final class StateChunks {
-  private static final int AVERAGE_CHUNK_BYTES = 128 << 10;
-
-  interface ChunkSink {
-    void accept(Blob chunk, byte[] content) throws IOException;
-  }
+public final class StateChunks {
+  private static final int AVERAGE_CHUNK_BYTES = 64 << 10;
 
   private StateChunks() {}
 
-  /** Splits {@code state}, a snapshot without the content of its files, and returns the chunks. */
-  static List<Blob> split(
-      InputStream state, ChunkSink sink, Consumer<SnapshotFrame.File> fileListener)
+  /** Writes a {@link BackupChunk} for each chunk, with content unless the client has that. */
+  public static void split(ShardSnapshot snapshot, KnownChunks known, OutputStream output)
       throws IOException {
-    List<Blob> chunks = new ArrayList<>();
-    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    SnapshotFrame frame;
-    do {
-      frame = SnapshotFrame.parseDelimitedFrom(state);
-      if (frame == null) {
-        throw new EOFException("The snapshot ends before its last frame");
-      }
+    ByteString.Output buffer = ByteString.newOutput(AVERAGE_CHUNK_BYTES);
+    snapshot.visitFrames(frame -> {
       frame.writeDelimitedTo(buffer);
-      if (frame.hasFile()) {
-        fileListener.accept(frame.getFile());
-      }
       if (frame.hasEnd() || isBoundary(frame)) {
-        byte[] content = buffer.toByteArray();
-        chunks.add(
-            Blob.newBuilder()
-                .setSha256(Hashing.sha256().hashBytes(content).toString())
-                .setSize(content.length)
-                .build());
-        sink.accept(chunks.getLast(), content);
+        createChunk(buffer.toByteString(), known).writeDelimitedTo(output);
         buffer.reset();
       }
-    } while (!frame.hasEnd());
-    return chunks;
+    });
   }
 
   /** Returns the snapshot with the content of its files. */
@@ -67,6 +48,16 @@ final class StateChunks {
         .filter(SnapshotFrame::hasFile)
         .map(frame -> BlobStore.toBlob(frame.getFile()))
         .toList();
+  }
+
+  private static BackupChunk createChunk(ByteString content, KnownChunks known) {
+    Blob blob =
+        Blob.newBuilder()
+            .setSha256(Hashing.sha256().hashBytes(content.toByteArray()).toString())
+            .setSize(content.size())
+            .build();
+    BackupChunk.Builder chunk = BackupChunk.newBuilder().setBlob(blob);
+    return known.contains(blob) ? chunk.build() : chunk.setContent(content).build();
   }
 
   private static boolean isBoundary(SnapshotFrame frame) {
@@ -87,16 +78,11 @@ final class StateChunks {
         List<ByteSource> parts = new ArrayList<>();
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
         for (SnapshotFrame frame : readFrames(blobs, chunk)) {
+          frame.writeDelimitedTo(buffer);
           if (frame.hasFile()) {
-            frame.toBuilder()
-                .setFile(frame.getFile().toBuilder().clearOffset())
-                .build()
-                .writeDelimitedTo(buffer);
             parts.add(ByteSource.wrap(buffer.toByteArray()));
             parts.add(blobs.get(BlobStore.toBlob(frame.getFile())));
             buffer.reset();
-          } else {
-            frame.writeDelimitedTo(buffer);
           }
         }
         parts.add(ByteSource.wrap(buffer.toByteArray()));
@@ -105,7 +91,7 @@ final class StateChunks {
     };
   }
 
-  private static List<SnapshotFrame> readFrames(BlobStore blobs, Blob chunk) throws IOException {
+  static List<SnapshotFrame> readFrames(BlobStore blobs, Blob chunk) throws IOException {
     ByteArrayInputStream input = new ByteArrayInputStream(blobs.get(chunk).read());
     List<SnapshotFrame> frames = new ArrayList<>();
     while (input.available() > 0) {

@@ -2,6 +2,7 @@ package dev.legate.cluster.shard;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The content of one download. It ends normally only if the source sent all of it. */
 final class DownloadStream extends BlockInputStream {
   private static final int FILES_PER_MESSAGE = 4096;
+  private static final int HASH_BYTES_PER_MESSAGE = 1 << 20;
 
   private final RpcStream<DownloadRequest, BytesValue> stream;
   private final DownloadRequest request;
@@ -82,10 +84,18 @@ final class DownloadStream extends BlockInputStream {
   }
 
   private void sendRequest() {
-    stream.send(request.toBuilder().clearReceivedFiles().build(), TransferService.SILENCE_TIMEOUT);
+    stream.send(
+        request.toBuilder().clearReceivedFiles().clearKnownChunks().build(),
+        TransferService.SILENCE_TIMEOUT);
     for (List<SnapshotFrame.File> files :
         Lists.partition(request.getReceivedFilesList(), FILES_PER_MESSAGE)) {
       stream.send(DownloadRequest.newBuilder().addAllReceivedFiles(files).build(), silenceTimeout);
+    }
+    ByteString hashes = request.getKnownChunks();
+    for (int start = 0; start < hashes.size(); start += HASH_BYTES_PER_MESSAGE) {
+      ByteString part =
+          hashes.substring(start, Math.min(hashes.size(), start + HASH_BYTES_PER_MESSAGE));
+      stream.send(DownloadRequest.newBuilder().setKnownChunks(part).build(), silenceTimeout);
     }
     stream.finishSending();
   }

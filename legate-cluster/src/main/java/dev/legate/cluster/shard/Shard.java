@@ -1,6 +1,7 @@
 package dev.legate.cluster.shard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.concurrent.Deadline;
@@ -145,13 +146,14 @@ public final class Shard {
   }
 
   /** Streams a snapshot without file content, with every write acknowledged before the call. */
-  public InputStream downloadState(String node) {
+  public InputStream downloadState(String node, ByteString knownChunks) {
     MemberStatus leader = confirmLeader(Deadline.after(context.config().requestTimeout()));
     return new DownloadStream(
         context.getChannel(node, BACKUP_CHANNEL),
         DownloadRequest.newBuilder()
             .setShardId(id)
             .setState(true)
+            .setKnownChunks(knownChunks)
             .setMinimumIndex(leader.getCommitIndex())
             .build());
   }

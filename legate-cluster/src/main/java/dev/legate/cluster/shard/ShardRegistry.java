@@ -94,9 +94,13 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   /** Brings the set of local replicas in line with the topology. */
-  public void reconcile() throws IOException {
+  public void reconcile(RunningRequests requests) throws IOException {
     context.topology().reload();
     for (Shard shard : Iterables.skip(list(), 1)) {
+      // An unused replica is deleted at once, because its node may be short of space.
+      scheduledDeletions.computeIfPresent(
+          shard.id(),
+          (id, deadline) -> requests.usesFilesOf(id) ? deadline : Deadline.after(Duration.ZERO));
       if (needsChange(shard, context.topology().getPlacement(shard.id()))) {
         // Acting on an old topology could delete the wrong replica or found a shard a second time.
         get(SiteCluster.METADATA_SHARD_ID).sync();

@@ -7,6 +7,8 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
+import dev.legate.cluster.backup.KnownChunks;
+import dev.legate.cluster.backup.StateChunks;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.DownloadRequest;
@@ -30,7 +32,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -113,10 +114,12 @@ public final class TransferService {
     switch (request.getContentCase()) {
       case FILE ->
           writeFile(replica.store().objects(request.getProjectId()), request.getFile(), output);
-      case SNAPSHOT -> writeSnapshot(replica, receiveFileList(request, stream), output);
+      case SNAPSHOT ->
+          writeSnapshot(replica, receiveRemainder(request, stream).getReceivedFilesList(), output);
       case STATE -> {
+        var known = new KnownChunks(receiveRemainder(request, stream).getKnownChunks());
         try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
-          snapshot.writeStateTo(output);
+          StateChunks.split(snapshot, known, output);
         }
       }
       case ALL_OBJECTS -> replica.store().objects(request.getProjectId()).writeAllObjects(output);
@@ -135,13 +138,14 @@ public final class TransferService {
     }
   }
 
-  private static List<SnapshotFrame.File> receiveFileList(
+  /** Returns the whole request, whose long lists take several messages. */
+  private static DownloadRequest receiveRemainder(
       DownloadRequest firstPart, RpcStream<BytesValue, DownloadRequest> stream) {
-    List<SnapshotFrame.File> files = new ArrayList<>();
+    DownloadRequest.Builder request = DownloadRequest.newBuilder();
     for (DownloadRequest part = firstPart; part != null; part = stream.receive(SILENCE_TIMEOUT)) {
-      files.addAll(part.getReceivedFilesList());
+      request.mergeFrom(part);
     }
-    return files;
+    return request.build();
   }
 
   private static void writeSnapshot(
