@@ -28,10 +28,14 @@ public final class Latencies {
   public void measureFrom(long startNanos, Operation operation) {
     try {
       operation.run();
-      micros.recordValue((System.nanoTime() - startNanos) / 1000);
+      recordLatency(Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (IOException | RuntimeException | AssertionError e) {
       recordFailure(e.toString());
     }
+  }
+
+  public void recordLatency(Duration latency) {
+    micros.recordValue(TimeUnit.MICROSECONDS.convert(latency));
   }
 
   public void recordFailure(String cause) {

@@ -151,7 +151,7 @@ public final class PeakBenchmark implements Callable<Integer> {
         stockPushRate,
         duration,
         () -> {
-          int binaryBytes = drawBinaryBytes();
+          int binaryBytes = Dataset.drawBinaryBytes();
           developers
               .get(pushCount.getAndIncrement() % developers.size())
               .commitAndPush(
@@ -214,11 +214,6 @@ public final class PeakBenchmark implements Callable<Integer> {
     System.out.printf("  %-22s %s%n", name, latencies);
   }
 
-  /** Of all pushes, 2.7% add 100 KB, 0.27% add 1 MB and 0.03% add 10 MB. */
-  private static int drawBinaryBytes() {
-    int draw = ThreadLocalRandom.current().nextInt(10_000);
-    return draw >= 300 ? 0 : draw >= 30 ? 100_000 : draw >= 3 ? 1_000_000 : 10_000_000;
-  }
 
   private record Developer(Remote remote, WorkingCopy workingCopy) {
     /** Counts the wait for this developer's previous push, but not the time to commit. */
@@ -243,14 +238,14 @@ public final class PeakBenchmark implements Callable<Integer> {
     SiteLoad(String name, Dataset dataset) {
       this.name = name;
       this.dataset = dataset;
-      commenters = Parallel.map(REVIEW_COUNT, this::createCommenter);
+      commenters = Parallel.map(REVIEW_COUNT, index -> dataset.createCommenter(index, name));
     }
 
     void start(Map<String, CompletableFuture<Latencies>> results) {
       results.put(
           name + " push",
           OpenLoop.start(
-              pushRate, duration, () -> dataset.drawProject().pushCommit(drawBinaryBytes())));
+              pushRate, duration, () -> dataset.drawProject().pushCommit(Dataset.drawBinaryBytes())));
       results.put(
           name + " fetch",
           OpenLoop.start(
@@ -263,28 +258,5 @@ public final class PeakBenchmark implements Callable<Integer> {
               () -> commenters.get(ThreadLocalRandom.current().nextInt(commenters.size())).run()));
     }
 
-    /** Opens a review, and returns an operation that comments on it. */
-    private Latencies.Operation createCommenter(int projectIndex) throws IOException {
-      Remote remote = dataset.getProject(projectIndex).remote();
-      PackBuilder pack = new PackBuilder();
-      SourceCommit commit =
-          dataset
-              .getMainTip(projectIndex)
-              .createChild(pack, 0, "Propose a change", ThreadLocalRandom.current());
-      int number =
-          remote
-              .createClient()
-              .push(RefCommand.create("refs/for/main/" + name, commit.id()), pack.build())
-              .requireAcknowledged()
-              .reviewNumbers()
-              .getFirst();
-      URI url = remote.chooseUrl();
-      RestClient api =
-          new RestClient(URI.create("http://" + url.getAuthority()), remote.user().token());
-      String path =
-          "/api/v3/repos" + url.getPath().replace(".git", "/issues/" + number + "/comments");
-      return () ->
-          api.post(path, Map.of("body", "Please add a test for case " + System.nanoTime()));
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.testing.benchmark.workload;
 
+import javax.net.ssl.HttpsURLConnection;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
@@ -30,6 +32,7 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
 /** Costs a server what a stock Git command does, without the client's processes. */
 final class GitExchange implements Closeable {
   private static final int TIMEOUT_MILLIS = 90_000;
+  private static final String VERSION_2_HEADER = "Git-Protocol: version=2\r\n";
   private static final int SIDE_BAND_HEADER_BYTES = 5;
 
   /** Hashing every clone would saturate the clients' processors. */
@@ -56,11 +59,7 @@ final class GitExchange implements Closeable {
    */
   static void push(Remote remote, RefCommand command, byte[] pack) throws IOException {
     try (GitExchange exchange = new GitExchange(remote)) {
-      String get =
-          "GET "
-              + exchange.url.getPath()
-              + "/info/refs?service=git-receive-pack"
-              + exchange.headers;
+      String get = exchange.formatGet("git-receive-pack");
       exchange.send(get, new byte[0], 401, "");
       String advertisement =
           exchange.send(
@@ -75,23 +74,35 @@ final class GitExchange implements Closeable {
   }
 
   /**
+   * Makes a new connection, the 401 challenge, and the requests for capabilities, refs and the pack
+   * of {@code lastUpdate}. Throws if the server lacks that acknowledged update of {@code ref}.
+   */
+  static void fetch(Remote remote, String ref, Optional<RefCommand> lastUpdate) throws IOException {
+    try (GitExchange exchange = new GitExchange(remote)) {
+      String get = exchange.formatGet("git-upload-pack") + VERSION_2_HEADER;
+      exchange.send(get, new byte[0], 401, "");
+      exchange.send(get + exchange.authorization, new byte[0], 200, "version 2");
+      String refs = exchange.sendCommand(encodeCommand("ls-refs", "ref-prefix refs/heads/"), ref);
+      if (lastUpdate.isPresent()) {
+        String oldId = lastUpdate.get().oldId().name();
+        checkState(!refs.contains(oldId + " " + ref + "\n"), "%s is stale", ref);
+        String want = "want " + lastUpdate.get().newId().name();
+        exchange.sendCommand(
+            encodeCommand("fetch", "thin-pack", "ofs-delta", want, "have " + oldId, "done"), "PACK");
+      }
+    }
+  }
+
+  /**
    * Receives the history of {@code tip} and discards it. Throws unless the response is complete.
    */
   static void cloneHistory(Remote remote, ObjectId tip) throws IOException {
-    ByteArrayOutputStream request = new ByteArrayOutputStream();
-    PacketLineOut packets = new PacketLineOut(request);
-    packets.writeString("command=fetch");
-    packets.writeDelim();
-    for (String argument : List.of("ofs-delta", "no-progress", "want " + tip.name(), "done")) {
-      packets.writeString(argument);
-    }
-    packets.end();
-    byte[] body = request.toByteArray();
+    byte[] body = encodeCommand("fetch", "ofs-delta", "no-progress", "want " + tip.name(), "done");
     try (GitExchange exchange = new GitExchange(remote)) {
       // A response that ends with its connection is not chunked.
       exchange.writeRequest(
           exchange.formatPost("git-upload-pack", body)
-              + "Git-Protocol: version=2\r\nConnection: close\r\n",
+              + VERSION_2_HEADER + "Connection: close\r\n",
           body);
       InputStream input = new BufferedInputStream(exchange.socket.getInputStream());
       String statusLine = HttpMessage.readLine(input);
@@ -127,6 +138,27 @@ final class GitExchange implements Closeable {
     checkState(
         !verifiesChecksum || ObjectId.fromRaw(buffer).equals(ObjectId.fromRaw(digest.digest())),
         "The pack's checksum is wrong");
+  }
+
+  private static byte[] encodeCommand(String command, String... arguments) throws IOException {
+    ByteArrayOutputStream request = new ByteArrayOutputStream();
+    PacketLineOut packets = new PacketLineOut(request);
+    packets.writeString("command=" + command);
+    packets.writeDelim();
+    for (String argument : arguments) {
+      packets.writeString(argument);
+    }
+    packets.end();
+    return request.toByteArray();
+  }
+
+  @CanIgnoreReturnValue
+  private String sendCommand(byte[] body, String expectedText) throws IOException {
+    return send(formatPost("git-upload-pack", body) + VERSION_2_HEADER, body, 200, expectedText);
+  }
+
+  private String formatGet(String service) {
+    return "GET " + url.getPath() + "/info/refs?service=" + service + headers;
   }
 
   private String formatPost(String service, byte[] body) {
@@ -174,6 +206,11 @@ final class GitExchange implements Closeable {
       // One machine would run out of ports if thousands of connections a second went to TIME_WAIT.
       socket.setSoLinger(true, 0);
       socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+      if (url.getScheme().equals("https")) {
+        socket =
+            HttpsURLConnection.getDefaultSSLSocketFactory()
+                .createSocket(socket, url.getHost(), url.getPort(), /* autoClose= */ true);
+      }
     }
     socket.getOutputStream().write(Bytes.concat((head + "\r\n").getBytes(UTF_8), body));
   }

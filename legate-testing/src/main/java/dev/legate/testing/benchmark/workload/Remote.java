@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.workload;
 
+import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.cluster.TestUser;
 import java.net.URI;
@@ -21,6 +22,11 @@ public record Remote(List<URI> urls, TestUser user) {
 
   public String chooseUrlWithCredentials() {
     return chooseUrl().toString().replace("://", "://" + user.login() + ":" + user.token() + "@");
+  }
+
+  /** Returns the same repository at {@code endpoint}. */
+  public Remote moveTo(Endpoint endpoint) {
+    return new Remote(List.of(endpoint.url().resolve(chooseUrl().getPath())), user);
   }
 
   public SmartHttpClient createClient() {

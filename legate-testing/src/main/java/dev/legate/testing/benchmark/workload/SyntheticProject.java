@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.workload;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -62,17 +63,17 @@ public final class SyntheticProject {
   public void pushCommit(int binaryBytes) throws IOException {
     Branch branch = lockBranch();
     try {
+      resolveUnconfirmedPush(branch);
       PackBuilder pack = new PackBuilder();
       SourceCommit parent = branch.tip;
       SourceCommit commit =
           parent.createChild(pack, binaryBytes, "Change a file", ThreadLocalRandom.current());
       RefCommand command = new RefCommand(branch.name, parent.id(), commit.id());
+      branch.unconfirmedTip = commit;
       GitExchange.push(remote, command, pack.build());
+      branch.unconfirmedTip = null;
       branch.tip = commit;
       branch.lastUpdate = command;
-    } catch (IOException e) {
-      branch.hasFailed = true;
-      throw e;
     } finally {
       branch.lock.unlock();
     }
@@ -93,22 +94,37 @@ public final class SyntheticProject {
     }
   }
 
+  /** Like {@link #fetchCommit}, with the connection and all the requests that stock Git makes. */
+  public void fetchOnNewConnection() throws IOException {
+    Branch branch = branches.get(branchPopularity.drawIndex());
+    GitExchange.fetch(remote, branch.name, Optional.ofNullable(branch.lastUpdate));
+  }
+
   /** Receives all that {@code tip} reaches, as a clone of one branch does. */
   public void cloneHistory(SourceCommit tip) throws IOException {
     GitExchange.cloneHistory(remote, tip.id());
   }
 
-  /** Checks that {@code copy} has the last acknowledged commit of each branch without failures. */
+  /** Checks that {@code copy} has the last acknowledged commit of each branch whose last push succeeded. */
   public void verifyRefs(Remote copy) throws IOException {
     Map<String, ObjectId> refs = copy.createClient().listRefsForPush();
     for (Branch branch : branches) {
       checkState(
-          branch.hasFailed || branch.tip.id().equals(refs.get(branch.name)),
+          branch.unconfirmedTip != null || branch.tip.id().equals(refs.get(branch.name)),
           "%s at %s is %s, expected %s",
           branch.name,
           copy.urls(),
           refs.get(branch.name),
           branch.tip.id());
+    }
+  }
+
+  /** A failed push may have taken effect, and every later one would then have the wrong old ID. */
+  private void resolveUnconfirmedPush(Branch branch) throws IOException {
+    SourceCommit commit = branch.unconfirmedTip;
+    if (commit != null
+        && commit.id().equals(remote.createClient().listRefs(branch.name).get(branch.name))) {
+      branch.tip = commit;
     }
   }
 
@@ -130,7 +146,7 @@ public final class SyntheticProject {
     final Lock lock = new ReentrantLock();
     volatile SourceCommit tip;
     volatile @Nullable RefCommand lastUpdate;
-    volatile boolean hasFailed;
+    volatile @Nullable SourceCommit unconfirmedTip;
 
     Branch(String name, SourceCommit tip) {
       this.name = name;

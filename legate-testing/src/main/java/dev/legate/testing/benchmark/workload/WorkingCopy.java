@@ -51,7 +51,11 @@ public final class WorkingCopy implements Closeable {
 
   /** Clones {@code remote}, whose main branch is at {@code tip}. */
   public static WorkingCopy clone(Path directory, Remote remote, SourceCommit tip) {
-    StockGit git = StockGit.inDirectory(directory);
+    return clone(StockGit.inDirectory(directory), remote, tip);
+  }
+
+  /** Clones into the directory of {@code git}. */
+  public static WorkingCopy clone(StockGit git, Remote remote, SourceCommit tip) {
     git.run("clone", "--bare", "--single-branch", remote.chooseUrlWithCredentials(), ".");
     return new WorkingCopy(git, tip);
   }
