@@ -10,6 +10,7 @@ certificateDirectory: certificates
 http:
   host: 0.0.0.0
   port: 8080
+  healthPort: 8081
   publicUrl: https://git-fra.example.com
   behindTlsProxy: true
   tls: {certificate: certificates/node.pem, privateKey: certificates/node.key}

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Primitives;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -145,13 +146,14 @@ final class ConfigFile {
     if (!node.isValueNode()) {
       throw createError(key, "expected a single value, found " + node);
     }
+    Class<?> scalarType = Primitives.unwrap(type.getRawClass());
     try {
-      return parseScalar(node.asText(), type.getRawClass());
+      return parseScalar(node.asText(), scalarType);
     } catch (NumberFormatException e) {
       throw createError(
           key,
           "expected %s, found %s"
-              .formatted(type.hasRawClass(int.class) ? "an integer" : "a number", node));
+              .formatted(scalarType == int.class ? "an integer" : "a number", node));
     } catch (IllegalArgumentException e) {
       throw createError(key, e.getMessage());
     }

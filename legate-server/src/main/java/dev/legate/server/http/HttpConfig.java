@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The listener for Git, REST and the web pages.
  *
+ * @param healthPort a further port that serves only health checks, without TLS
  * @param publicUrl the site's URL in links; by default the scheme and host of each request
  * @param behindTlsProxy a proxy terminates TLS and appends the client to {@code X-Forwarded-For}
  * @param drainDelay how long a stopping node keeps serving after {@code /readyz} starts to fail
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record HttpConfig(
     String host,
     int port,
+    @Nullable Integer healthPort,
     @Nullable URI publicUrl,
     @Nullable Tls tls,
     boolean behindTlsProxy,
@@ -31,6 +33,10 @@ public record HttpConfig(
 
   public HttpConfig {
     checkArgument(port >= 0 && port <= 65535, "port must be between 0 and 65535: %s", port);
+    checkArgument(
+        healthPort == null || (healthPort > 0 && healthPort <= 65535 && healthPort != port),
+        "healthPort must be between 1 and 65535, and differ from port: %s",
+        healthPort);
     checkArgument(
         publicUrl == null || publicUrl.toString().matches("https?://[^/?#@]+/?"),
         "publicUrl must have the form http(s)://HOST[:PORT]: %s",
@@ -46,6 +52,7 @@ public record HttpConfig(
     return new HttpConfig(
         "127.0.0.1",
         8080,
+        null,
         null,
         null,
         false,

@@ -12,6 +12,9 @@ import java.util.function.BooleanSupplier;
 
 /** The endpoints for load balancers and Prometheus. */
 final class HealthRoutes {
+  static final String LIVENESS_PATH = "/healthz";
+  static final String READINESS_PATH = "/readyz";
+
   private final CredentialScheme staleTokens;
   private final BooleanSupplier readiness;
   private final PrometheusMeterRegistry meters;
@@ -31,8 +34,8 @@ final class HealthRoutes {
   }
 
   void register(Routes routes) {
-    routes.get("/healthz", AccessRule.PUBLIC, request -> request.http().result("ok\n"));
-    routes.get("/readyz", AccessRule.PUBLIC, this::reportReadiness);
+    routes.get(LIVENESS_PATH, AccessRule.PUBLIC, request -> request.http().result("ok\n"));
+    routes.get(READINESS_PATH, AccessRule.PUBLIC, this::reportReadiness);
     routes
         .withCredentialScheme(staleTokens)
         .get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);

@@ -163,8 +163,8 @@ public final class LegateNode implements AutoCloseable {
                 meters));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
-    new HealthRoutes(() -> !stopping && cluster.isReady(), cluster, catalog.authenticator(), meters)
-        .register(routes);
+    BooleanSupplier readiness = () -> !stopping && cluster.isReady();
+    new HealthRoutes(readiness, cluster, catalog.authenticator(), meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
@@ -195,6 +195,10 @@ public final class LegateNode implements AutoCloseable {
 
     AccessControl accessControl =
         new AccessControl(catalog.authenticator(), catalog.authorizer(), catalog.sessions());
+    // It stops after the HTTP server, or a load balancer would end the last requests.
+    Optional<HealthListener> health =
+        Optional.ofNullable(config.http().healthPort())
+            .map(port -> closeOnStop(new HealthListener(config.http().host(), port, readiness)));
     HttpServer http =
         closeOnStop(
             new HttpServer(
@@ -216,6 +220,9 @@ public final class LegateNode implements AutoCloseable {
       ssh.get().start();
     }
     http.start();
+    if (health.isPresent()) {
+      health.get().start();
+    }
     listening.set(true);
     resources.push(() -> drain(cluster, http));
   }

@@ -60,6 +60,8 @@ class NodeConfigTest {
           http: {prot: 80}                | http.prot: unknown key; expected one of host, port
           http: {port: eighty}            | http.port: expected an integer
           http: {port: 70000}             | http: port must be between
+          http: {healthPort: on}          | http.healthPort: expected an integer
+          http: {healthPort: 8080}        | http: healthPort must be between
           http: {idleTimeout: 5}          | http.idleTimeout: expected an integer followed by ms
           http: {behindTlsProxy: perhaps} | http.behindTlsProxy: expected one of true, false
           http: {host: 0.0.0.0}           | http: host 0.0.0.0 is not a loopback address

@@ -1,6 +1,8 @@
 package dev.legate.testing.benchmark;
 
 import dev.legate.server.config.Units;
+import dev.legate.testing.benchmark.fault.FaultLoadBenchmark;
+import dev.legate.testing.benchmark.fault.FaultReport;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
@@ -63,6 +65,8 @@ import picocli.CommandLine.ScopeType;
       CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,
+      FaultLoadBenchmark.class,
+      FaultReport.class,
       ScaleOutBenchmark.class,
     })
 public final class BenchmarkCommand {

@@ -41,12 +41,14 @@ final class ExampleHaproxy implements AutoCloseable {
     Files.copy(directory.resolve("ca.pem"), directory.resolve("legate-ca.pem"));
     issueCertificate(authority, "site");
     int nodePort = findFreePort();
+    int healthPort = findFreePort();
     String config =
         Files.readString(EXAMPLE)
             .replace("/etc/haproxy", directory.toString())
             .replace("bind :443", "bind 127.0.0.1:" + httpsPort)
             .replace("bind :2022", "bind 127.0.0.1:" + findFreePort())
-            .replaceAll("(?<=:|port )8080\\b", Integer.toString(nodePort))
+            .replaceAll(":8080\\b", ":" + nodePort)
+            .replaceAll("(?<=:|port )8081\\b", Integer.toString(healthPort))
             .replaceAll(":2222\\b", ":" + findFreePort());
     for (int number = 1; number <= 3; number++) {
       TestNode node = site.node(number - 1);
@@ -56,6 +58,7 @@ final class ExampleHaproxy implements AutoCloseable {
               + formatTlsTerminator(
                   node.name(),
                   host + ":" + nodePort,
+                  host + ":" + healthPort,
                   issueCertificate(authority, node.name()),
                   route.apply(node));
     }
@@ -114,16 +117,20 @@ final class ExampleHaproxy implements AutoCloseable {
         Files.readString(files.certificate()) + Files.readString(files.privateKey()));
   }
 
-  /** The nodes of a local cluster serve plain HTTP, whereas the example expects TLS. */
+  /**
+   * The nodes of a local cluster serve plain HTTP on one port, whereas the example expects TLS and
+   * a health port.
+   */
   private static String formatTlsTerminator(
-      String name, String address, Path certificate, String target) {
+      String name, String address, String healthAddress, Path certificate, String target) {
     return """
 
     listen %s-tls
         bind %s ssl crt %s
-        server node %s no-check no-check-ssl
+        bind %s
+        server node %s no-check
     """
-        .formatted(name, address, certificate, target);
+        .formatted(name, address, certificate, healthAddress, target);
   }
 
   private static int findFreePort() throws IOException {

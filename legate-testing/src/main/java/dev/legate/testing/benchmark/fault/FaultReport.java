@@ -50,7 +50,10 @@ public final class FaultReport implements Callable<Integer> {
     static Fault parseLine(String line) {
       List<String> fields = Splitter.on(' ').limit(3).splitToList(line);
       return new Fault(
-          Instant.parse(fields.get(0)), Instant.parse(fields.get(1)), fields.get(2), new TreeMap<>());
+          Instant.parse(fields.get(0)),
+          Instant.parse(fields.get(1)),
+          fields.get(2),
+          new TreeMap<>());
     }
 
     void addIfOverlapping(Sample sample) {

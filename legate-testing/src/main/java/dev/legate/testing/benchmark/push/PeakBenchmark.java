@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.common.io.Closer;
-import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.CoreSet;
 import dev.legate.testing.benchmark.Latencies;
@@ -17,13 +16,9 @@ import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.server.ServerOptions;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
-import dev.legate.testing.benchmark.workload.SourceCommit;
 import dev.legate.testing.benchmark.workload.SyntheticProject;
 import dev.legate.testing.benchmark.workload.WorkingCopy;
-import dev.legate.testing.client.PackBuilder;
-import dev.legate.testing.client.RefCommand;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -214,7 +209,6 @@ public final class PeakBenchmark implements Callable<Integer> {
     System.out.printf("  %-22s %s%n", name, latencies);
   }
 
-
   private record Developer(Remote remote, WorkingCopy workingCopy) {
     /** Counts the wait for this developer's previous push, but not the time to commit. */
     void commitAndPush(int binaryBytes, Latencies latencies) throws IOException {
@@ -245,7 +239,9 @@ public final class PeakBenchmark implements Callable<Integer> {
       results.put(
           name + " push",
           OpenLoop.start(
-              pushRate, duration, () -> dataset.drawProject().pushCommit(Dataset.drawBinaryBytes())));
+              pushRate,
+              duration,
+              () -> dataset.drawProject().pushCommit(Dataset.drawBinaryBytes())));
       results.put(
           name + " fetch",
           OpenLoop.start(
@@ -257,6 +253,5 @@ public final class PeakBenchmark implements Callable<Integer> {
               duration,
               () -> commenters.get(ThreadLocalRandom.current().nextInt(commenters.size())).run()));
     }
-
   }
 }

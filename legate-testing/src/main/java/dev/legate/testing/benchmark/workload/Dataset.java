@@ -1,16 +1,16 @@
 package dev.legate.testing.benchmark.workload;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.io.IOException;
-import java.util.Map;
-import java.net.URI;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
+import java.io.IOException;
+import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 
@@ -93,28 +93,28 @@ public final class Dataset {
     return draw >= 300 ? 0 : draw >= 30 ? 100_000 : draw >= 3 ? 1_000_000 : 10_000_000;
   }
 
-    /** Opens a review, and returns an operation that comments on it. */
-    public Latencies.Operation createCommenter(int projectIndex, String topic) throws IOException {
-      Remote remote = getProject(projectIndex).remote();
-      PackBuilder pack = new PackBuilder();
-      SourceCommit commit =
-          getMainTip(projectIndex)
-              .createChild(pack, 0, "Propose a change", ThreadLocalRandom.current());
-      int number =
-          remote
-              .createClient()
-              .push(RefCommand.create("refs/for/main/" + topic, commit.id()), pack.build())
-              .requireAcknowledged()
-              .reviewNumbers()
-              .getFirst();
-      URI url = remote.chooseUrl();
-      RestClient api =
-          new RestClient(URI.create(url.getScheme() + "://" + url.getAuthority()), remote.user().token());
-      String path =
-          "/api/v3/repos" + url.getPath().replace(".git", "/issues/" + number + "/comments");
-      return () ->
-          api.post(path, Map.of("body", "Please add a test for case " + System.nanoTime()));
-    }
+  /** Opens a review, and returns an operation that comments on it. */
+  public Latencies.Operation createCommenter(int projectIndex, String topic) throws IOException {
+    Remote remote = getProject(projectIndex).remote();
+    PackBuilder pack = new PackBuilder();
+    SourceCommit commit =
+        getMainTip(projectIndex)
+            .createChild(pack, 0, "Propose a change", ThreadLocalRandom.current());
+    int number =
+        remote
+            .createClient()
+            .push(RefCommand.create("refs/for/main/" + topic, commit.id()), pack.build())
+            .requireAcknowledged()
+            .reviewNumbers()
+            .getFirst();
+    URI url = remote.chooseUrl();
+    RestClient api =
+        new RestClient(
+            URI.create(url.getScheme() + "://" + url.getAuthority()), remote.user().token());
+    String path =
+        "/api/v3/repos" + url.getPath().replace(".git", "/issues/" + number + "/comments");
+    return () -> api.post(path, Map.of("body", "Please add a test for case " + System.nanoTime()));
+  }
 
   /** Checks all refs at the remotes that {@code toCopy} yields. */
   public void verifyRefs(UnaryOperator<Remote> toCopy) {

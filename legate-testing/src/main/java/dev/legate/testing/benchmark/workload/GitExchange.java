@@ -1,7 +1,5 @@
 package dev.legate.testing.benchmark.workload;
 
-import javax.net.ssl.HttpsURLConnection;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
@@ -20,10 +18,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.security.MessageDigest;
 import java.util.Base64;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
@@ -41,7 +40,10 @@ final class GitExchange implements Closeable {
   private final URI url;
   private final String headers;
   private final String authorization;
-  private Socket socket = new Socket();
+  private Socket tcpSocket = new Socket();
+
+  /** The TLS layer if there is one, or else {@link #tcpSocket}. */
+  private Socket socket = tcpSocket;
 
   private GitExchange(Remote remote) {
     url = remote.chooseUrl();
@@ -88,7 +90,8 @@ final class GitExchange implements Closeable {
         checkState(!refs.contains(oldId + " " + ref + "\n"), "%s is stale", ref);
         String want = "want " + lastUpdate.get().newId().name();
         exchange.sendCommand(
-            encodeCommand("fetch", "thin-pack", "ofs-delta", want, "have " + oldId, "done"), "PACK");
+            encodeCommand("fetch", "thin-pack", "ofs-delta", want, "have " + oldId, "done"),
+            "PACK");
       }
     }
   }
@@ -101,8 +104,7 @@ final class GitExchange implements Closeable {
     try (GitExchange exchange = new GitExchange(remote)) {
       // A response that ends with its connection is not chunked.
       exchange.writeRequest(
-          exchange.formatPost("git-upload-pack", body)
-              + VERSION_2_HEADER + "Connection: close\r\n",
+          exchange.formatPost("git-upload-pack", body) + VERSION_2_HEADER + "Connection: close\r\n",
           body);
       InputStream input = new BufferedInputStream(exchange.socket.getInputStream());
       String statusLine = HttpMessage.readLine(input);
@@ -196,7 +198,7 @@ final class GitExchange implements Closeable {
 
   @Override
   public void close() throws IOException {
-    socket.close();
+    tcpSocket.close();
   }
 
   private void writeRequest(String head, byte[] body) throws IOException {
@@ -220,8 +222,9 @@ final class GitExchange implements Closeable {
     writeRequest(head, body);
     HttpMessage response = HttpMessage.read(new BufferedInputStream(socket.getInputStream()));
     if ("close".equals(response.headers().get("connection"))) {
-      socket.close();
-      socket = new Socket();
+      close();
+      tcpSocket = new Socket();
+      socket = tcpSocket;
     }
     if (!response.startLine().startsWith("HTTP/1.1 " + status) || !response.body().contains(text)) {
       throw new IOException(

@@ -1,7 +1,7 @@
 package dev.legate.testing.benchmark.workload;
 
-import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestUser;
 import java.net.URI;
 import java.net.http.HttpClient;

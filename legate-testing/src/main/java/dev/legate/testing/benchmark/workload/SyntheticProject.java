@@ -1,6 +1,5 @@
 package dev.legate.testing.benchmark.workload;
 
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -105,7 +105,10 @@ public final class SyntheticProject {
     GitExchange.cloneHistory(remote, tip.id());
   }
 
-  /** Checks that {@code copy} has the last acknowledged commit of each branch whose last push succeeded. */
+  /**
+   * Checks that {@code copy} has the last acknowledged commit of each branch whose last push
+   * succeeded.
+   */
   public void verifyRefs(Remote copy) throws IOException {
     Map<String, ObjectId> refs = copy.createClient().listRefsForPush();
     for (Branch branch : branches) {
