@@ -11,7 +11,7 @@
       <button class="button small">Dismiss</button>
     `)
   </div>
-  <p class="card-body">These pushes reached the primary too late. Fetch what you need and push it again.</p>
+  <p class="card-body">These changes reached the primary too late. Fetch what you need and push it again.</p>
   <ul class="item-list">
     @for(RescueNotices.Entry entry : entries)
       <li>
@@ -21,7 +21,7 @@
           @else
             <a href="/${entry.getProjectName()}">${entry.getProjectName()}</a>
           @endif
-          <span class="ref">${entry.notice().getRef()}</span> ${entry.describeOutcome()}
+          <span class="ref">${entry.describeSubject()}</span> ${entry.describeOutcome()}
           <div class="muted small">From ${entry.notice().getSite()} · @template.ui.time(Instant.ofEpochMilli(entry.notice().getRescuedAtMillis()))</div>
         </div>
       </li>

@@ -22,6 +22,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
@@ -126,7 +127,9 @@ public final class ShardStateMachine {
             .orElseGet(() -> accept(List.of(), false));
       }
       case EXPIRE_REQUESTS -> requests.deleteExpired(command.getTimeMillis());
-      case INSTALL_SNAPSHOT -> ProjectSnapshots.install(buffer, site, command);
+      case INSTALL_SNAPSHOT -> {
+        return installSnapshot(buffer, command);
+      }
       case DEQUEUE_RESCUE_NOTICE ->
           Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
@@ -136,11 +139,7 @@ public final class ShardStateMachine {
         return writeRecord(tables, command);
       }
     }
-    return accept(
-        List.of(),
-        command.hasPruneObjects()
-            || command.hasPurgeProject()
-            || (command.hasInstallSnapshot() && command.hasObjects()));
+    return accept(List.of(), command.hasPruneObjects() || command.hasPurgeProject());
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {
@@ -182,6 +181,23 @@ public final class ShardStateMachine {
     return accept(records, command.hasObjects());
   }
 
+  /** A snapshot can contain a close request, whose record this site will never receive. */
+  private Outcome installSnapshot(WriteBuffer buffer, Command command) {
+    ProjectSnapshots.install(buffer, site, command);
+    MutableTables tables = new MutableTables(buffer, command.getProjectId());
+    boolean mayRespond =
+        command.getInstallSnapshot().getLast()
+            && command.getInstallSnapshot().getMayRespond()
+            && new ProjectView(tables, site)
+                .findSite(site)
+                .filter(member -> !member.getRetired())
+                .isPresent();
+    Command response = newResponse(command, command.getTimeMillis()).build();
+    return accept(
+        mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),
+        command.hasObjects());
+  }
+
   private Outcome receiveEarlyRecords(MutableTables tables, Command command) {
     Outcome outcome = writeRecord(tables, command);
     List<Change> changes =
@@ -208,30 +224,42 @@ public final class ShardStateMachine {
                     || change.hasProtection()
                     || change.hasSite()
                     || change.hasEarlyRecord());
-    MutableTables tables = new MutableTables(buffer, command.getProjectId());
-    ProjectView view = new ProjectView(tables, site);
+    ProjectView view = new ProjectView(buffer, site, command.getProjectId());
     // Both a recovery and a reopening end with a change of a site.
     if (!changesOwners || command.getApplyRecord().getRecovering() || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
     long timeMillis = Math.max(command.getTimeMillis(), records.getLast().record().getTimeMillis());
+    Optional<RuntimeException> defect = Optional.empty();
     for (Review review : LentReviews.listReturnedReviews(view)) {
       Command response =
           newResponse(command, timeMillis)
               .setActor(ReviewLoans.getEndingActor(view, review))
               .build();
-      records.addAll(
-          runHandler(tables, response, context -> ReviewLoans.endLoan(context, review)).records());
+      WriteBuffer ending = new WriteBuffer(buffer);
+      try {
+        records.addAll(
+            runHandler(
+                    new MutableTables(ending, command.getProjectId()),
+                    response,
+                    context -> ReviewLoans.endLoan(context, review))
+                .records());
+        ending.writeTo(buffer);
+      } catch (RefusedException e) {
+        // One review stays on loan, instead of blocking the record that returned it for good.
+        defect = Optional.of(e);
+      }
     }
-    List<String> scopes = TemporaryRows.listReturnedScopes(view);
+    MutableTables tables = new MutableTables(buffer, command.getProjectId());
+    List<String> scopes = TemporaryRows.listReturnedScopes(new ProjectView(tables, site));
     if (!scopes.isEmpty()) {
       Command response = newResponse(command, timeMillis).build();
       records.addAll(
           runHandler(tables, response, context -> TemporaryRows.deleteRows(context, scopes))
               .records());
     }
-    return new Outcome(outcome.result(), records, outcome.storesObjects());
+    return new Outcome(outcome.result(), records, outcome.storesObjects(), defect);
   }
 
   /** Returns the command under which this site writes its response to a peer's records. */

@@ -13,17 +13,17 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The settings that a site changes by itself, such as webhooks. They travel in the catalog's
- * records, so a restored site recovers them from its peers.
+ * The settings that a site changes by itself, such as webhooks. They travel in the records of the
+ * catalog or of a project, so a restored site recovers them from its peers.
  */
 public final class SiteSettings {
   /** Keyed by "SITE/KEY". A row, even an empty one, overrides format version 3's local entry. */
   private static final Table<SiteSetting> SETTINGS = Table.ofMessages(0x5e, SiteSetting.parser());
 
-  private final ProjectView catalog;
+  private final ProjectView view;
 
-  public SiteSettings(ProjectView catalog) {
-    this.catalog = catalog;
+  public SiteSettings(ProjectView view) {
+    this.view = view;
   }
 
   public static String getFeature(SiteSetting setting) {
@@ -35,20 +35,18 @@ public final class SiteSettings {
   }
 
   public Optional<ByteString> find(String key) {
-    return catalog
-        .tables()
-        .find(SETTINGS, Key.of(catalog.site() + "/" + key))
+    return view.tables()
+        .find(SETTINGS, Key.of(view.site() + "/" + key))
         .map(SiteSetting::getValue)
-        .or(() -> catalog.local().find(key))
+        .or(() -> view.local().find(key))
         .filter(value -> !value.isEmpty());
   }
 
   /** Returns the values whose key starts with {@code prefix}, in key order. */
   public List<ByteString> list(String prefix) {
-    Map<String, ByteString> values = new TreeMap<>(catalog.local().list(prefix));
-    catalog
-        .tables()
-        .list(SETTINGS, Key.ofPrefix(catalog.site() + "/" + prefix))
+    Map<String, ByteString> values = new TreeMap<>(view.local().list(prefix));
+    view.tables()
+        .list(SETTINGS, Key.ofPrefix(view.site() + "/" + prefix))
         .forEach(setting -> values.put(setting.getKey(), setting.getValue()));
     return values.values().stream().filter(value -> !value.isEmpty()).toList();
   }

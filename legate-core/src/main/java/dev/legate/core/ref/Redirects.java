@@ -3,6 +3,7 @@ package dev.legate.core.ref;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
@@ -14,7 +15,7 @@ public final class Redirects {
 
   /** Returns the ref that took the user's push to {@code requestedRef}, even if it is deleted. */
   public static Optional<RefState> find(ProjectView view, long userId, String requestedRef) {
-    return view.local()
+    return new SiteSettings(view)
         .find(formatKey(userId, requestedRef))
         .map(actualRef -> view.refs().getState(actualRef.toStringUtf8()))
         // The redirect is stored before its push, which may then be refused.

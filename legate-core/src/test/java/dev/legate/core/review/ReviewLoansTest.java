@@ -11,11 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewResult;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.Verdict;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +104,26 @@ class ReviewLoansTest extends TwoSiteFixture {
     frankfurt.accept(frankfurt.buildPush(BRANCH, 3));
 
     assertThat(Reviews.getHeadId(getReview(frankfurt))).isEqualTo(formatId(3));
+  }
+
+  @Test
+  void reviewThatCannotBeWrittenDoesNotBlockTheStream() {
+    WriteBuffer corruption = new WriteBuffer(bangalore.store);
+    new MutableTables(corruption, TestSite.PROJECT_ID)
+        .put(
+            ReviewTables.REVIEWS,
+            Key.of(number),
+            getReview(bangalore).toBuilder().clearTitle().build());
+    corruption.writeTo(bangalore.store);
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
+    frankfurt.accept(frankfurt.buildPush("main", 3));
+
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(bangalore.view().refs().getObjectId("refs/heads/main")).isEqualTo(formatId(3));
+    assertThat(getReview(bangalore).hasLoan()).isTrue();
   }
 
   private Command.Builder buildDeletingMerge() {

@@ -121,6 +121,20 @@ class RecordStreamTest extends TwoSiteFixture {
   }
 
   @Test
+  void confirmsCloseRequestThatArrivesInASnapshot() {
+    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+
+    bangalore.accept(
+        Command.newBuilder()
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(frankfurt.view(), null, 1 << 20).toBuilder()
+                    .setMayRespond(true)));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
+  }
+
+  @Test
   void refusesSnapshotThatAddsNothing() {
     bangalore.expectRefusal(
         Command.newBuilder()

@@ -129,7 +129,7 @@ public final class Authorizer {
         Code.NOT_FOUND,
         "Repository not found"
             + (hasNotice
-                ? ": it was deleted with pushes of yours, which your dashboard lists"
+                ? ": it was deleted with changes of yours, which your dashboard lists"
                 : ""));
   }
 }

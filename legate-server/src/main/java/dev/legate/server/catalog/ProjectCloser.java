@@ -101,7 +101,7 @@ final class ProjectCloser {
       if (!handle.view().isClosedEverywhere()) {
         return false;
       }
-      notices = deleting ? LatePushes.listNotices(handle.view().log(), cluster.site()) : List.of();
+      notices = deleting ? LateWrites.listNotices(handle.view().log(), cluster.site()) : List.of();
     }
     for (RescueNotice notice : notices) {
       catalog.execute(

@@ -66,10 +66,7 @@ public record NodeConfig(
 
   /** Returns the prefix of SSH remotes for a client that reached the site as {@code httpHost}. */
   public String formatSshBaseUrl(String httpHost) {
-    if (ssh != null && ssh.publicUrl() != null) {
-      return ssh.publicUrl().toString();
-    }
-    return "ssh://git@" + httpHost + (ssh == null ? "" : ":" + ssh.port());
+    return ssh == null ? "ssh://git@" + httpHost : ssh.formatBaseUrl(httpHost);
   }
 
   public NodeSettings toNodeSettings() {

@@ -40,7 +40,9 @@ record PushAlternatives(
         && !isCreation) {
       return List.of(
           "To open a review for %s instead, run:".formatted(branch),
-          INDENT + commands.formatPush(RefNames.UPLOAD_PREFIX + branch));
+          INDENT + commands.formatPushToOrigin(RefNames.UPLOAD_PREFIX + branch),
+          "Or, if your remote has another name:",
+          INDENT + commands.formatPushToUrl(RefNames.UPLOAD_PREFIX + branch));
     }
     if (!disconnected) {
       return List.of();
@@ -52,14 +54,11 @@ record PushAlternatives(
                 ? "The name %s cannot be reserved while the link to %s is down."
                 : "The branch %s cannot be updated while the link to %s is down.")
             .formatted(branch, refusal.getOwner()));
-    if (isCreation && !view.isProtected(update.getName())) {
-      lines.add(
-          "The short way: repeat your push with -o redirect to save it as %s."
-              .formatted(newBranch));
-    }
-    lines.add("To rename your branch to %s and save it in %s now, run:".formatted(newBranch, site));
+    lines.add("To rename your branch and save it in %s now, run:".formatted(site));
     // One line, because Git puts "remote:" before each, which would become a part of the paste.
     lines.add(INDENT + commands.formatRenameAndPush(branch, newBranch));
+    lines.add("Or, if your local branch or your remote has another name:");
+    lines.add(INDENT + commands.formatPushToUrl(RefNames.BRANCH_PREFIX + newBranch));
     return lines;
   }
 

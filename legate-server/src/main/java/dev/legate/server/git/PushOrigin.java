@@ -5,5 +5,7 @@ package dev.legate.server.git;
  *
  * @param requestId differs between the copies of a push
  * @param baseUrl the site's URL, for links to reviews
+ * @param remoteBaseUrl the prefix of remotes with the transport of this push
  */
-public record PushOrigin(String requestId, String baseUrl, PushClient client) {}
+public record PushOrigin(
+    String requestId, String baseUrl, String remoteBaseUrl, PushClient client) {}

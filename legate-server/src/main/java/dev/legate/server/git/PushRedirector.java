@@ -8,7 +8,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
-import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
@@ -45,7 +45,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
       return updates;
     }
     try (ProjectHandle project = cluster.read(staleView.projectId())) {
-      LocalWrite.Builder changes = LocalWrite.newBuilder();
+      List<LocalMutation> changes = new ArrayList<>();
       List<RefUpdate> resolved = new ArrayList<>();
       for (RefUpdate update : updates) {
         try {
@@ -68,7 +68,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
       PushAlternatives alternatives,
       RefUpdate update,
       Set<String> unreachableSites,
-      LocalWrite.Builder changes) {
+      List<LocalMutation> changes) {
     IncomingPush push = alternatives.push();
     ProjectView view = alternatives.view();
     long userId = push.access().principal().id();
@@ -76,7 +76,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     Optional<RefState> actual = Redirects.find(view, userId, name);
     if (actual.isPresent()) {
       if (push.request().options().contains(DISMISS_OPTION)) {
-        changes.addMutations(Redirects.toMutation(userId, name, Optional.empty()));
+        changes.add(Redirects.toMutation(userId, name, Optional.empty()));
         return update;
       }
       requireNoOtherUsersBranch(push, view, name, actual.get());
@@ -91,7 +91,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
         RefNames.BRANCH_PREFIX
             + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
     RefUpdate redirected = redirectUpdate(alternatives, update, view.refs().getState(actualName));
-    changes.addMutations(Redirects.toMutation(userId, name, Optional.of(actualName)));
+    changes.add(Redirects.toMutation(userId, name, Optional.of(actualName)));
     return redirected;
   }
 
@@ -183,11 +183,11 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     }
   }
 
-  private void saveChanges(IncomingPush push, LocalWrite.Builder changes) {
+  private void saveChanges(IncomingPush push, List<LocalMutation> changes) {
     try {
-      if (changes.getMutationsCount() > 0) {
+      for (LocalMutation change : changes) {
         requireAccepted(
-            federation.execute(push.access().newCommand("").setLocalWrite(changes).build()));
+            federation.execute(push.access().newCommand("").setWriteSetting(change).build()));
       }
     } catch (OutcomeUnknownException e) {
       throw new RefusedException(Code.UNAVAILABLE, "the redirect was not saved in time; try again");

@@ -2,54 +2,65 @@ package dev.legate.server.git;
 
 import static dev.legate.server.git.ShellWords.quoteWord;
 
-import dev.legate.core.ref.RefNames;
-import java.util.Locale;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import java.util.stream.Collectors;
 
 /**
  * Formats shell commands that push a refused commit to another ref, with the same push options.
  *
- * <p>A push tells the server neither the remote's name, nor the local branch, nor what is checked
- * out. So the commands look up the first two, and never use HEAD.
+ * <p>A push tells the server neither the remote's name nor the local branch. The short commands
+ * assume the usual ones, and the server refuses them if that leads to another commit.
  */
 record RetryCommands(IncomingPush push, String commitId) {
-  private static final int ABBREVIATION_LENGTH = 12;
+  private static final String EXPECT_PREFIX = "expect=";
+  private static final int ABBREVIATION_LENGTH = 10;
 
-  String formatPush(String refName) {
-    return "git push %s %s".formatted(formatArguments(), quoteWord(abbreviateId() + ":" + refName));
+  /** Refuses {@code newId} unless it starts with the value of each option {@code expect}. */
+  static void requireExpectedId(PushRequest request, String newId) {
+    for (String option : request.options()) {
+      if (option.startsWith(EXPECT_PREFIX) && !(EXPECT_PREFIX + newId).startsWith(option)) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the pushed commit is %s, which contradicts -o %s"
+                .formatted(abbreviateId(newId), option));
+      }
+    }
   }
 
-  /** Renames the local {@code branch} if it is at the commit, and else pushes the commit by ID. */
   String formatRenameAndPush(String branch, String newBranch) {
-    return ("git branch --points-at %1$s %2$s | grep -q . && git branch -m %2$s %3$s && src=%3$s"
-            + " || src=%1$s; git push -u %4$s \"$src\":%5$s")
+    return "git branch -m %1$s %2$s && git push -u %3$sorigin %2$s -o %4$s"
         .formatted(
-            abbreviateId(),
             quoteWord(branch),
             quoteWord(newBranch),
-            formatArguments(),
-            quoteWord(RefNames.BRANCH_PREFIX + newBranch));
+            formatOptions(),
+            EXPECT_PREFIX + abbreviateId(commitId));
   }
 
-  private String formatArguments() {
+  String formatPushToOrigin(String refName) {
+    return formatPush("origin", refName);
+  }
+
+  /** Returns a command that assumes nothing about the local branches and remotes. */
+  String formatPushToUrl(String refName) {
+    return formatPush(
+        push.origin().remoteBaseUrl() + "/" + push.access().fullName() + ".git", refName);
+  }
+
+  private String formatPush(String remote, String refName) {
+    return "git push %s%s %s"
+        .formatted(
+            formatOptions(), quoteWord(remote), quoteWord(abbreviateId(commitId) + ":" + refName));
+  }
+
+  private String formatOptions() {
     return push.request().options().stream()
+        .filter(option -> !option.startsWith(EXPECT_PREFIX))
         .map(option -> "-o " + quoteWord(option) + " ")
-        .collect(Collectors.joining("", "", formatRemote()));
+        .collect(Collectors.joining());
   }
 
-  /** Selects a remote of this project, preferably at this site, or else the project's URL. */
-  private String formatRemote() {
-    String baseUrl = push.origin().baseUrl();
-    String project = push.access().fullName();
-    String program =
-        "tolower($2)~\"[:/]%s(.git)?/?$\"&&(!n++||index($2,\"%s\")){r=$1}END{print r}"
-            .formatted(
-                project.toLowerCase(Locale.ROOT), baseUrl.substring(baseUrl.indexOf("//") + 2));
-    return "\"$(git remote -v | awk -v %s %s)\""
-        .formatted(quoteWord("r=" + baseUrl + "/" + project + ".git"), quoteWord(program));
-  }
-
-  private String abbreviateId() {
-    return commitId.substring(0, ABBREVIATION_LENGTH);
+  private static String abbreviateId(String objectId) {
+    return objectId.substring(0, ABBREVIATION_LENGTH);
   }
 }

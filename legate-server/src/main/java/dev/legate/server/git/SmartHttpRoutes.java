@@ -78,7 +78,8 @@ final class SmartHttpRoutes {
     try (InputStream input = openRequest(request, RECEIVE_PACK)) {
       pushes.receive(
           request.access(),
-          new PushOrigin(request.traceId(), request.baseUrl(), getClient(request)),
+          new PushOrigin(
+              request.traceId(), request.baseUrl(), request.baseUrl(), getClient(request)),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.

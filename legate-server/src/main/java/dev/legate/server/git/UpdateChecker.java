@@ -39,6 +39,7 @@ final class UpdateChecker {
         try {
           RefUpdate.Builder update = checkObjects(walk, command);
           if (!command.isDeletion()) {
+            RetryCommands.requireExpectedId(push.request(), update.getNewId());
             uploads
                 .prepareUpload(
                     push.access(),

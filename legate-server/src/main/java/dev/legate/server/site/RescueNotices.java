@@ -3,6 +3,7 @@ package dev.legate.server.site;
 import com.google.common.collect.Iterables;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.RescueNotice;
@@ -15,7 +16,8 @@ import java.util.List;
 
 /**
  * Tells users which of their pushes arrived late: from a retired site, which saved them under other
- * refs, or in a project that was being deleted, where they kept their refs.
+ * refs, or in a project that was being deleted, where they kept their refs. A late comment has the
+ * scope of its review instead of a ref.
  */
 public final class RescueNotices {
   private static final int MAX_PUSH_OUTPUT_COUNT = 5;
@@ -30,7 +32,13 @@ public final class RescueNotices {
       return project.getLifecycle() == Project.Lifecycle.DELETED;
     }
 
-    /** Completes a sentence about the ref. */
+    public String describeSubject() {
+      return Scopes.parseReviewNumber(notice.getRef())
+          .map(number -> "comment on review #" + number)
+          .orElse(notice.getRef());
+    }
+
+    /** Completes a sentence about the subject. */
     public String describeOutcome() {
       if (!isProjectDeleted()) {
         return "is saved as %s, because %s was retired"
@@ -76,11 +84,11 @@ public final class RescueNotices {
       return List.of();
     }
     List<String> lines = new ArrayList<>();
-    lines.add("These pushes of yours reached the primary too late:");
+    lines.add("These changes of yours reached the primary too late:");
     for (Entry entry : Iterables.limit(entries, MAX_PUSH_OUTPUT_COUNT)) {
       lines.add(
           "    %s in %s %s"
-              .formatted(entry.notice().getRef(), entry.getProjectName(), entry.describeOutcome()));
+              .formatted(entry.describeSubject(), entry.getProjectName(), entry.describeOutcome()));
     }
     lines.add(
         "Fetch what you need and push it again. Your dashboard lists all %d until you dismiss them:"

@@ -48,6 +48,7 @@ final class GitSessions {
   private final CatalogModule catalog;
   private final GitModule git;
   private final String baseUrl;
+  private final String sshBaseUrl;
   private final Duration idleTimeout;
 
   GitSessions(
@@ -56,12 +57,14 @@ final class GitSessions {
       CatalogModule catalog,
       GitModule git,
       String baseUrl,
+      String sshBaseUrl,
       Duration idleTimeout) {
     this.cluster = cluster;
     this.admission = admission;
     this.catalog = catalog;
     this.git = git;
     this.baseUrl = baseUrl;
+    this.sshBaseUrl = sshBaseUrl;
     this.idleTimeout = idleTimeout;
     cluster.rpcServer().registerStream(RELAY, (_, stream) -> serveRelayed(stream));
   }
@@ -116,7 +119,8 @@ final class GitSessions {
         git.pushes()
             .receive(
                 access,
-                new PushOrigin(session.getRequestId(), baseUrl, PushClient.NOT_REPEATING),
+                new PushOrigin(
+                    session.getRequestId(), baseUrl, sshBaseUrl, PushClient.NOT_REPEATING),
                 input,
                 output);
       } else {

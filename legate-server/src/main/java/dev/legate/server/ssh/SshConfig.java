@@ -34,4 +34,9 @@ public record SshConfig(
     return new SshConfig(
         "127.0.0.1", 2222, null, Duration.ofMinutes(5), 2048, Duration.ofSeconds(30));
   }
+
+  /** Returns the prefix of SSH remotes for a client that reaches the site as {@code host}. */
+  public String formatBaseUrl(String host) {
+    return publicUrl == null ? "ssh://git@" + host + ":" + port : publicUrl.toString();
+  }
 }

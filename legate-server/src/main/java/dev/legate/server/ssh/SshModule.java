@@ -9,6 +9,7 @@ import dev.legate.server.lfs.LfsTickets;
 import dev.legate.storage.admission.Admission;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.net.URI;
 import java.security.KeyPair;
 import java.util.function.Supplier;
 
@@ -32,7 +33,15 @@ public final class SshModule implements AutoCloseable {
       LfsTickets tickets,
       MeterRegistry meters) {
     hostKey = HostKey.memoize(catalog.catalog());
-    var sessions = new GitSessions(cluster, admission, catalog, git, baseUrl, config.idleTimeout());
+    var sessions =
+        new GitSessions(
+            cluster,
+            admission,
+            catalog,
+            git,
+            baseUrl,
+            config.formatBaseUrl(URI.create(baseUrl).getHost()),
+            config.idleTimeout());
     listener =
         new SshListener(
             config,

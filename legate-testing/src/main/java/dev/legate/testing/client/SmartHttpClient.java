@@ -147,6 +147,7 @@ public final class SmartHttpClient {
     String capabilities =
         "\0report-status side-band-64k"
             + optionalCapabilities.stream().map(" "::concat).collect(Collectors.joining())
+            + (pushOptions.contains("redirect") ? " report-status-v2" : "")
             + (pushOptions.isEmpty() ? "" : " push-options");
     for (RefCommand command : commands) {
       String line = command.oldId().name() + " " + command.newId().name() + " " + command.ref();

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
@@ -64,18 +65,34 @@ class ProjectLifecycleTest {
   @Test
   void completesDeletionOnlyAfterReplicaHasDeliveredItsWrites() {
     long id = primary.get(project.apiPath("")).path("id").asLong();
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/base");
+    String tipId = git.commitFile("a.txt", "b", "Change a");
     cluster.cutLinkAndAwaitDetection();
     assertThat(primary.send("DELETE", project.apiPath(""), null).status()).isEqualTo(202);
-    git.run("push", "origin", "HEAD:refs/heads/bangalore/a");
+    String output =
+        git.run(
+                "push",
+                "-o",
+                "review.create",
+                "-o",
+                "review.target=bangalore/base",
+                "origin",
+                "HEAD:refs/heads/bangalore/a")
+            .stderr();
+    int number = PushReport.parseReviewNumbers(output).getFirst();
+    replica.post(project.apiPath("/issues/" + number + "/comments"), Map.of("body", "Late"));
     assertThat(primary.get(project.apiPath("")).path("lifecycle").asText()).isEqualTo("deleting");
 
     cluster.healLink();
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> replica.send("GET", project.apiPath(""), null).status() == 404);
-    assertThat(git.tryRun("fetch", "origin").stderr()).contains("deleted with pushes of yours");
+    assertThat(git.tryRun("fetch", "origin").stderr()).contains("deleted with changes of yours");
     assertThat(WebSession.signIn(cluster.replica().url(), owner.token()).get("/").body())
-        .contains("refs/heads/bangalore/a", "was deleted with project " + id);
+        .contains(
+            "refs/heads/bangalore/a",
+            "comment on review #" + number,
+            "was deleted with project " + id);
     String otherUrl = cluster.replica().remoteUrl(owner, cluster.createProject(owner));
     assertThat(git.run("push", otherUrl, "HEAD:refs/heads/bangalore/b").stderr())
         .contains("refs/heads/bangalore/a in " + project.fullName() + " was deleted");
@@ -85,7 +102,7 @@ class ProjectLifecycleTest {
         .post("/api/legate/v1/deleted-repos/" + id + "/restore", null);
     assertThat(primary.get("/api/legate/v1/rescue-notices")).isEmpty();
     assertThat(primary.get(project.apiPath("/branches")).findValuesAsText("sha"))
-        .containsExactly(commitId);
+        .containsExactly(tipId, commitId);
   }
 
   @Test

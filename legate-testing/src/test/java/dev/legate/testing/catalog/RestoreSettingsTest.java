@@ -20,8 +20,8 @@ class RestoreSettingsTest {
   private static final String REF = "refs/heads/main";
 
   @Test
-  void eachSiteRecoversHooksAndSuspensionsThatChangedAfterItsBackup(@TempDir Path directory)
-      throws IOException {
+  void eachSiteRecoversHooksSuspensionsAndRedirectsThatChangedAfterItsBackup(
+      @TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       for (TestSite site : cluster.sites()) {
         try (WebhookReceiver receiver = new WebhookReceiver()) {
@@ -50,16 +50,23 @@ class RestoreSettingsTest {
         api.post(hooks, Map.of("config", Map.of("url", receiver.getUrl(), "secret", "secret")));
     String firstId = pushCommit(git, "after the hook");
     site.runCli(admin, "user", "suspend", "--local", suspended.login()).requireSuccess();
+    String foreignBranch = site.equals(cluster.primary()) ? "bangalore/topic" : "frankfurt/topic";
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", "-o", "redirect", "origin", "HEAD:refs/heads/" + foreignBranch);
+    cluster.healLink();
     cluster.awaitConvergence();
     cluster.restoreSite(site, backup);
     receiver.clearDeliveries();
     cluster.startSite(site);
 
-    receiver.awaitDeliveries(200, 1);
+    receiver.awaitDeliveries(200, 2);
     assertThat(api.get(hooks)).containsExactly(created);
     String secondId = pushCommit(git, "after the restore");
-    receiver.awaitDeliveries(200, 2);
+    receiver.awaitDeliveries(200, 3);
     assertThat(receiver.listPushedIds(REF)).containsExactly(firstId, secondId);
+    git.run("push", "origin", "HEAD:refs/heads/" + foreignBranch);
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry("refs/heads/" + site.name() + "/" + foreignBranch, secondId);
     for (TestSite other : cluster.sites()) {
       assertThat(other.api(suspended).send("GET", "/api/v3/user", null).status())
           .isEqualTo(other.equals(site) ? 401 : 200);

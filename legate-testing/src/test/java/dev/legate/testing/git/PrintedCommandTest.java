@@ -1,6 +1,5 @@
 package dev.legate.testing.git;
 
-import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -54,6 +53,7 @@ class PrintedCommandTest {
     cluster.cutLinkAndAwaitDetection();
 
     checkRenameOfBranchThatIsNotCheckedOut();
+    checkOutdatedLocalBranch();
     checkDetachedHead();
     checkOtherRemotes();
     checkProtectedBranch();
@@ -98,7 +98,10 @@ class PrintedCommandTest {
     git.run("switch", "main");
 
     ProcessResult retry =
-        pushAndPaste("-o", "review.create", "-o", "review.title=" + title, "origin", "fix-logout");
+        git.runInShell(
+            listPrintedCommands(
+                    "-o", "review.create", "-o", "review.title=" + title, "origin", "fix-logout")
+                .getFirst());
 
     assertBranch("bangalore/fix-logout", commitId);
     assertThat(retry.stderr()).contains("saved in bangalore and waiting for the link to frankfurt");
@@ -107,6 +110,24 @@ class PrintedCommandTest {
     git.run("pull");
     git.run("commit", "--amend", "--message=Reworded");
     git.run("push", "--force-with-lease");
+  }
+
+  private void checkOutdatedLocalBranch() {
+    git.run("branch", "feature/x", "main");
+    String commitId = git.resolveRevision("HEAD");
+    List<String> commands = listPrintedCommands("origin", "HEAD:refs/heads/feature/x");
+
+    assertThat(commands.getFirst())
+        .isEqualTo(
+            "git branch -m feature/x bangalore/feature/x && git push -u origin bangalore/feature/x -o expect=%.10s",
+            commitId);
+    assertThat(git.runInShell(commands.getFirst() + " || true").stderr())
+        .contains("contradicts -o expect");
+    assertThat(git.listRemoteRefs(url)).doesNotContainKey("refs/heads/bangalore/feature/x");
+    git.runInShell(commands.getLast());
+    assertBranch("bangalore/feature/x", commitId);
+    ProcessResult upload = git.runInShell(listPrintedCommands("origin", "HEAD:main").getFirst());
+    assertThat(getReviewField(upload, "/head/sha")).isEqualTo(commitId);
   }
 
   private void checkDetachedHead() {
@@ -149,14 +170,18 @@ class PrintedCommandTest {
 
   @CanIgnoreReturnValue
   private ProcessResult pushAndPaste(String... arguments) {
+    return git.runInShell(listPrintedCommands(arguments).getLast());
+  }
+
+  /** Returns the short command, and the one that assumes no local names. */
+  private List<String> listPrintedCommands(String... arguments) {
     ProcessResult refusal = git.tryRun(ObjectArrays.concat("push", arguments));
     assertThat(refusal.stderr()).contains("remote rejected", "frankfurt");
-    return git.runInShell(
-        Pattern.compile("remote: +(git .*)")
-            .matcher(refusal.stderr())
-            .results()
-            .collect(onlyElement())
-            .group(1));
+    return Pattern.compile("remote: +(git .*)")
+        .matcher(refusal.stderr())
+        .results()
+        .map(match -> match.group(1).strip())
+        .toList();
   }
 
   private List<String> listPageCommands(String path) {

@@ -3,6 +3,7 @@ package dev.legate.testing.benchmark.federation;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multisets;
+import dev.legate.core.ref.RefNames;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.cluster.TestCluster;
@@ -28,8 +29,15 @@ import picocli.CommandLine.Parameters;
         "Real branch names during a cut. Months pass in minutes, so add --set federation.leases.minimumTenure=0s")
 public final class BranchNameBenchmark extends FederationBenchmark {
   private record Creation(TestSite site, String kind, TrackedBranch branch) {
-    PushReport push() {
-      return branch.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES);
+    PushReport push(String... options) {
+      return branch.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES, options);
+    }
+
+    /** Pushes a copy of the branch, because the requested name must stay without history. */
+    boolean tryRedirect() {
+      return new Creation(site, kind, branch.fork(RefNames.shortenBranch(branch.ref())))
+          .push("redirect")
+          .isAcknowledged();
     }
   }
 
@@ -51,11 +59,17 @@ public final class BranchNameBenchmark extends FederationBenchmark {
     Map<String, List<Boolean>> outcomesByGroup = new TreeMap<>();
     for (Creation creation : Iterables.concat(remaining)) {
       boolean accepted = creation.push().isAcknowledged();
-      for (String kind : List.of(creation.kind(), "all")) {
-        outcomesByGroup
-            .computeIfAbsent(kind + " at " + creation.site().name(), _ -> new ArrayList<>())
-            .add(accepted);
-      }
+      Map.of(
+              creation.kind(),
+              accepted,
+              "all",
+              accepted,
+              "all with the redirect",
+              accepted || creation.tryRedirect())
+          .forEach((kind, outcome) ->
+              outcomesByGroup
+                  .computeIfAbsent(kind + " at " + creation.site().name(), _ -> new ArrayList<>())
+                  .add(outcome));
     }
     outcomesByGroup.forEach((group, outcomes) ->
         report(

@@ -2,6 +2,7 @@ package dev.legate.server.catalog;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RescueNotice;
@@ -13,27 +14,28 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the pushes that replicas accepted before they learned that the primary closed a project.
+ * Finds the pushes and comments that replicas accepted before they learned that the primary closed
+ * a project.
  */
-final class LatePushes {
+final class LateWrites {
   private static final int MAX_NOTICES_PER_USER = 10;
 
   private final Table<Long, String, RescueNotice> noticesByUserAndRef = HashBasedTable.create();
 
-  private LatePushes() {}
+  private LateWrites() {}
 
-  /** Returns a notice for the latest such pushes of each user, from the primary's {@code log}. */
+  /** Returns a notice for the latest such writes of each user, from the primary's {@code log}. */
   static List<RescueNotice> listNotices(LogView log, String primary) {
-    LatePushes pushes = new LatePushes();
+    LateWrites writes = new LateWrites();
     log.scanBackward(
         Long.MAX_VALUE,
         logged -> {
           ProjectRecord record = logged.record();
-          record.getChangesList().forEach(change -> pushes.addChange(record, change));
+          record.getChangesList().forEach(change -> writes.addChange(record, change));
           return !record.getOrigin().equals(primary)
               || record.getChangesList().stream().noneMatch(change -> change.getSite().getClosed());
         });
-    return List.copyOf(pushes.noticesByUserAndRef.values());
+    return List.copyOf(writes.noticesByUserAndRef.values());
   }
 
   private void addChange(ProjectRecord record, Change change) {
@@ -45,6 +47,8 @@ final class LatePushes {
         && review.getSourceBranch().isEmpty()
         && revision.getCreated().equals(review.getUpdated())) {
       addNotice(record, Reviews.formatHeadRef(review.getNumber()), revision.getHeadId());
+    } else if (change.getReview().hasComment()) {
+      addNotice(record, Scopes.ofReview(change.getReview().getNumber()), /* objectId= */ "");
     }
   }
 
