@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.Disk;
@@ -32,15 +33,17 @@ final class FileCleanup {
 
   /**
    * Deletes the replaced packs that this node wrote for itself. A reader that still needs one has
-   * it open, or moves to its successor. Peers may ask for a received pack, so it expires as an
-   * orphan.
+   * it open, or moves to its successor. Peers may ask for a received pack, so it joins the {@link ObsoletePacks}.
    */
   static void deleteReplacedPacks(ProjectObjects project, List<PackInfo> packs) throws IOException {
-    List<Path> paths =
-        packs.stream()
-            .filter(pack -> pack.getKind() != PackInfo.Kind.RECEIVED)
-            .map(pack -> project.getSource().getPackPath(pack.getSha256()))
-            .toList();
+    List<Path> paths = new ArrayList<>();
+    for (PackInfo pack : packs) {
+      if (pack.getKind() == PackInfo.Kind.RECEIVED) {
+        project.getShard().obsoletePacks().add(project.getProjectId(), pack.getSha256());
+      } else {
+        paths.add(project.getSource().getPackPath(pack.getSha256()));
+      }
+    }
     deleteUnreferenced(
         project,
         paths,
@@ -49,6 +52,11 @@ final class FileCleanup {
             Lists.transform(
                 snapshot.getObjectTables(project.getProjectId()).getManifest().getPacksList(),
                 PackFiles::toStoredFile));
+  }
+
+  /** Like {@link #deleteOrphans}, for {@code packs} only. */
+  static void deleteObsoletePacks(ProjectObjects project, List<Path> packs, Instant cutoff) throws IOException {
+    deleteUnreferenced(project, packs, cutoff, snapshot -> snapshot.listReferencedPacks(project.getProjectId()));
   }
 
   /** Deletes the unreferenced and partial files that nobody has used since {@code cutoff}. */

@@ -72,7 +72,9 @@ public final class FileStore {
    * @throws NoSuchFileException if the file is absent
    */
   public InputStream open(StoredFile file, long offset) throws IOException {
-    InputStream content = Channels.newInputStream(FileChannel.open(getPath(file)).position(offset));
+    if (file.getKind() == StoredFile.Kind.PACK) {
+// A transfer to another site can outlast the grace period.
+Disk.touch(getPath(file)); } InputStream content = Channels.newInputStream(FileChannel.open(getPath(file)).position(offset));
     return offset > 0
         ? content
         : new VerifyingInputStream(

@@ -156,28 +156,7 @@ public final class ProjectObjects {
         : Optional.empty();
   }
 
-  /** Returns a payload without required IDs that holds everything reachable from {@code tips}. */
-  public ObjectPayload buildClosure(Collection<? extends ObjectId> tips) throws IOException {
-    ObjectPayload.Builder payload = newPayload();
-    if (!tips.isEmpty()) {
-      try (var _ = shard.getResources().startTransfer();
-          TieredObjectReader reader = newReader()) {
-        for (ObjectId tip : tips) {
-          if (!reader.has(tip)) {
-            throw new MissingObjectException(tip, "object");
-          }
-        }
-        Reachability search = Reachability.withBitmaps(reader);
-        ObjectSet closure = search.newSet();
-        search.addReachable(tips, Set.of(), null, closure);
-        var pack = new OutgoingPack(reader, _ -> false);
-        pack.addAll(closure);
-        payload.addFiles(
-            PackFiles.toStoredFile(pack.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity())));
-      }
-    }
-    return payload.build();
-  }
+  
 
   /** Writes every object as one Git pack, for the repair of another node. */
   public void writeAllObjects(OutputStream output) throws IOException {

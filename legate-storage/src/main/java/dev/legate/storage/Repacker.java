@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.legate.storage.pack.BitmapWriter;
 import dev.legate.storage.pack.ObjectSource;
@@ -25,6 +27,7 @@ final class Repacker {
 
   private final NodeResources resources;
   private final DiskPacer pacer;
+private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
 
   /** Leaves a thread for incremental repacks. */
   private final Semaphore longRepackPermit = new Semaphore(1);
@@ -36,6 +39,14 @@ final class Repacker {
 
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
   void repack(ProjectObjects project, boolean needsBitmaps) throws IOException {
+    runningProjects.add(project);
+    try { runPlan(project, needsBitmaps); } finally { runningProjects.remove(project); }
+  }
+
+  /** Returns whether the project may have new packs that its manifest does not name yet. */
+  boolean isRunning(ProjectObjects project) { return runningProjects.contains(project); }
+
+  private void runPlan(ProjectObjects project, boolean needsBitmaps) throws IOException {
     ObjectManifest manifest = project.getSource().tables().getManifest();
 
     switch (RepackPlan.choose(

@@ -40,7 +40,8 @@ public final class ShardStore {
   private final Database database;
   private final Maintenance maintenance;
   private final SnapshotFileReceiver fileReceiver = new SnapshotFileReceiver(this);
-  private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
+  private final ObsoletePacks obsoletePacks = new ObsoletePacks(this);
+private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
   private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
 
   /** Orders commits against manifest updates. Fair, so that a commit waits for only one of them. */
@@ -120,7 +121,9 @@ public final class ShardStore {
     }
   }
 
-  public ProjectExport openExport(long projectId) {
+  public ObsoletePacks obsoletePacks() { return obsoletePacks; }
+
+public ProjectExport openExport(long projectId) {
     ProjectExport export = new ProjectExport(this, projectId);
     exports.add(export);
     return export;
@@ -154,7 +157,7 @@ public final class ShardStore {
   public LogPosition importSnapshot(InputStream input) throws IOException {
     try (var _ = suspendFileDeletion()) {
       ShardKeyspaces target = clearInactiveSlot();
-      switchTo(target, SnapshotCodec.read(input, this, target));
+      LogPosition position = SnapshotCodec.read(input, this, target); obsoletePacks.addAllCurrent(); switchTo(target, position);
       return flush();
     }
   }

@@ -99,7 +99,7 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
-  void keepsRepackedFileUntilItsPayloadIsTrimmedAndLfsFileForever() throws IOException {
+  void keepsRepackedFileUntilItsRecordIsDeliveredAndLfsFileForever() throws IOException {
     FileStore files = node.objects.files();
     files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
     node.execute(
@@ -113,9 +113,7 @@ class FileStoreTest extends StoreFixture {
     FileCleanup.deleteOrphans(node.objects, Instant.MAX);
     assertThat(files.has(pushed)).isTrue();
 
-    node.trimLog();
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
-    assertThat(files.has(pushed)).isFalse();
+    node.acknowledgeAll(); FileCleanup.deleteOrphans(node.objects, Instant.MAX); assertThat(files.has(pushed)).isFalse();
     assertThat(files.has(FILE)).isTrue();
     node.verifyClone(tip);
   }

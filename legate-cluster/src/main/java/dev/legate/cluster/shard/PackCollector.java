@@ -1,0 +1,76 @@
+package dev.legate.cluster.shard;
+
+import dev.legate.cluster.proto.MemberStatus;
+import java.util.List;
+import java.util.Set;
+import com.google.common.collect.Comparators;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.storage.ShardStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Deletes a node's {@linkplain ShardStore#obsoletePacks obsolete packs} once no other node of their
+ * shard needs them. A node that finds a pack of a log entry gone must copy the whole shard.
+ *
+ * <p>A command touches its packs on a majority just before it is proposed, so a pack that stays
+ * untouched while all nodes answer is in no proposal. That time is counted in rounds, which do not
+ * pass while this process is paused.
+ */
+public final class PackCollector {
+  private static final int REQUIRED_ROUND_COUNT = 12;
+
+  /** {@code lastIndex} is the end of the longest log at {@code time}. */
+private record Round(Instant time, long lastIndex) {}
+
+  private final NodeContext context;
+  private final ShardRegistry shards;
+
+  /** By shard ID, the latest consecutive rounds in which every node was up to date. */
+  private final Map<Integer, Deque<Round>> roundsByShard = new HashMap<>();
+
+  public PackCollector(NodeContext context, ShardRegistry shards) {
+    this.context = context;
+    this.shards = shards;
+  }
+
+  public Duration getInterval() {
+    return Comparators.min(
+        context.config().requestTimeout(),
+        context.store().config().orphanGracePeriod().dividedBy(REQUIRED_ROUND_COUNT));
+  }
+
+  public void collectPacks() throws IOException {
+    for (Shard shard : shards.list()) {
+      ShardStore store = shard.findReplica().map(Replica::store).orElse(null);
+      if (store == null || store.obsoletePacks().isEmpty() || !shard.isServing()) {
+        roundsByShard.remove(shard.id());
+      } else {
+        runRound(shard, store);
+      }
+    }
+  }
+
+  private void runRound(Shard shard, ShardStore store) throws IOException {
+    Deque<Round> rounds = roundsByShard.computeIfAbsent(shard.id(), _ -> new ArrayDeque<>());
+    Instant time = Instant.now();
+    Set<String> nodes = Placements.listHolders(context.topology().getPlacement(shard.id()));
+    List<MemberStatus> statuses = nodes.stream().filter(context.consensus().health()::isConnected).flatMap(node -> context.consensus().tryFetchStatus(node, shard.id()).stream()).toList();
+    long requiredIndex = rounds.isEmpty() ? 0 : rounds.getLast().lastIndex();
+    if (statuses.stream().filter(status -> status.getAppliedIndex() >= requiredIndex).count() < nodes.size()) {
+      rounds.clear();
+      return;
+    }
+    rounds.add(new Round(time, statuses.stream().mapToLong(MemberStatus::getLastIndex).max().orElseThrow()));
+    if (rounds.size() > REQUIRED_ROUND_COUNT) {
+      store.obsoletePacks().deleteUnusedSince(rounds.remove().time());
+    }
+  }
+
+  
+}
