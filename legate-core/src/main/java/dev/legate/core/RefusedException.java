@@ -52,6 +52,11 @@ public final class RefusedException extends RuntimeException {
     return result;
   }
 
+  /** Returns the result of a command that {@code site} refuses for this reason. */
+  public CommandResult toResult(String site) {
+    return CommandResult.newBuilder().setSite(site).setRefusal(getRefusal()).build();
+  }
+
   public Refusal getRefusal() {
     return refusal;
   }

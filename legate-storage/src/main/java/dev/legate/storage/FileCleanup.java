@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.Disk;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +33,8 @@ final class FileCleanup {
 
   /**
    * Deletes the replaced packs that this node wrote for itself. A reader that still needs one has
-   * it open, or moves to its successor. Peers may ask for a received pack, so it joins the {@link ObsoletePacks}.
+   * it open, or moves to its successor. Peers may ask for a received pack, so it joins the {@link
+   * ObsoletePacks}.
    */
   static void deleteReplacedPacks(ProjectObjects project, List<PackInfo> packs) throws IOException {
     List<Path> paths = new ArrayList<>();
@@ -55,8 +56,10 @@ final class FileCleanup {
   }
 
   /** Like {@link #deleteOrphans}, for {@code packs} only. */
-  static void deleteObsoletePacks(ProjectObjects project, List<Path> packs, Instant cutoff) throws IOException {
-    deleteUnreferenced(project, packs, cutoff, snapshot -> snapshot.listReferencedPacks(project.getProjectId()));
+  static void deleteObsoletePacks(ProjectObjects project, List<Path> packs, Instant cutoff)
+      throws IOException {
+    deleteUnreferenced(
+        project, packs, cutoff, snapshot -> snapshot.listReferencedPacks(project.getProjectId()));
   }
 
   /** Deletes the unreferenced and partial files that nobody has used since {@code cutoff}. */

@@ -73,8 +73,10 @@ public final class FileStore {
    */
   public InputStream open(StoredFile file, long offset) throws IOException {
     if (file.getKind() == StoredFile.Kind.PACK) {
-// A transfer to another site can outlast the grace period.
-Disk.touch(getPath(file)); } InputStream content = Channels.newInputStream(FileChannel.open(getPath(file)).position(offset));
+      // A transfer to another site can outlast the grace period.
+      Disk.touch(getPath(file));
+    }
+    InputStream content = Channels.newInputStream(FileChannel.open(getPath(file)).position(offset));
     return offset > 0
         ? content
         : new VerifyingInputStream(

@@ -1,11 +1,11 @@
 package dev.legate.storage;
 
-import dev.legate.storage.io.Disk;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.stream.LogView;
+import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,16 +33,20 @@ public final class ObsoletePacks {
     SetMultimap<Long, Path> paths = copyPaths();
     for (long projectId : paths.keySet()) {
       ProjectObjects project = shard.objects(projectId);
-if (hasBacklog(projectId, cutoff) || shard.getMaintenance().getRepacker().isRunning(project)) {
+      if (hasBacklog(projectId, cutoff)
+          || shard.getMaintenance().getRepacker().isRunning(project)) {
         continue;
       }
       List<Path> unused = new ArrayList<>();
       for (Path path : paths.get(projectId)) {
-        if (Disk.findModificationTime(path).map(time -> time.toInstant().isBefore(cutoff)).orElse(true)) {
+        if (Disk.findModificationTime(path)
+            .map(time -> time.toInstant().isBefore(cutoff))
+            .orElse(true)) {
           unused.add(path);
         }
       }
-      FileCleanup.deleteObsoletePacks(project, unused, cutoff); removeAll(projectId, unused);
+      FileCleanup.deleteObsoletePacks(project, unused, cutoff);
+      removeAll(projectId, unused);
     }
   }
 

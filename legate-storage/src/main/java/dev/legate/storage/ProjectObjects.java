@@ -10,13 +10,10 @@ import dev.legate.core.stream.LogView;
 import dev.legate.storage.ingest.ConnectivityCheck;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
-import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.OutgoingPack;
-import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
-import dev.legate.storage.pack.Reachability;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
@@ -30,9 +27,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.UnaryOperator;
-import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -155,8 +149,6 @@ public final class ProjectObjects {
         ? Optional.of(payload.toBuilder().setPruneEpoch(pruneEpoch).build())
         : Optional.empty();
   }
-
-  
 
   /** Writes every object as one Git pack, for the repair of another node. */
   public void writeAllObjects(OutputStream output) throws IOException {

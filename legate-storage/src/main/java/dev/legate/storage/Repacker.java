@@ -1,7 +1,5 @@
 package dev.legate.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.legate.storage.pack.BitmapWriter;
 import dev.legate.storage.pack.ObjectSource;
@@ -14,6 +12,8 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.ObjectId;
@@ -27,7 +27,7 @@ final class Repacker {
 
   private final NodeResources resources;
   private final DiskPacer pacer;
-private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
+  private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
 
   /** Leaves a thread for incremental repacks. */
   private final Semaphore longRepackPermit = new Semaphore(1);
@@ -40,11 +40,17 @@ private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet(
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
   void repack(ProjectObjects project, boolean needsBitmaps) throws IOException {
     runningProjects.add(project);
-    try { runPlan(project, needsBitmaps); } finally { runningProjects.remove(project); }
+    try {
+      runPlan(project, needsBitmaps);
+    } finally {
+      runningProjects.remove(project);
+    }
   }
 
   /** Returns whether the project may have new packs that its manifest does not name yet. */
-  boolean isRunning(ProjectObjects project) { return runningProjects.contains(project); }
+  boolean isRunning(ProjectObjects project) {
+    return runningProjects.contains(project);
+  }
 
   private void runPlan(ProjectObjects project, boolean needsBitmaps) throws IOException {
     ObjectManifest manifest = project.getSource().tables().getManifest();

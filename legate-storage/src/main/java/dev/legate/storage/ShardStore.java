@@ -41,7 +41,7 @@ public final class ShardStore {
   private final Maintenance maintenance;
   private final SnapshotFileReceiver fileReceiver = new SnapshotFileReceiver(this);
   private final ObsoletePacks obsoletePacks = new ObsoletePacks(this);
-private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
+  private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
   private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
 
   /** Orders commits against manifest updates. Fair, so that a commit waits for only one of them. */
@@ -121,9 +121,11 @@ private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::stat
     }
   }
 
-  public ObsoletePacks obsoletePacks() { return obsoletePacks; }
+  public ObsoletePacks obsoletePacks() {
+    return obsoletePacks;
+  }
 
-public ProjectExport openExport(long projectId) {
+  public ProjectExport openExport(long projectId) {
     ProjectExport export = new ProjectExport(this, projectId);
     exports.add(export);
     return export;
@@ -157,7 +159,9 @@ public ProjectExport openExport(long projectId) {
   public LogPosition importSnapshot(InputStream input) throws IOException {
     try (var _ = suspendFileDeletion()) {
       ShardKeyspaces target = clearInactiveSlot();
-      LogPosition position = SnapshotCodec.read(input, this, target); obsoletePacks.addAllCurrent(); switchTo(target, position);
+      LogPosition position = SnapshotCodec.read(input, this, target);
+      obsoletePacks.addAllCurrent();
+      switchTo(target, position);
       return flush();
     }
   }

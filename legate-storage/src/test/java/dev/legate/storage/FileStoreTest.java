@@ -113,7 +113,9 @@ class FileStoreTest extends StoreFixture {
     FileCleanup.deleteOrphans(node.objects, Instant.MAX);
     assertThat(files.has(pushed)).isTrue();
 
-    node.acknowledgeAll(); FileCleanup.deleteOrphans(node.objects, Instant.MAX); assertThat(files.has(pushed)).isFalse();
+    node.acknowledgeAll();
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    assertThat(files.has(pushed)).isFalse();
     assertThat(files.has(FILE)).isTrue();
     node.verifyClone(tip);
   }

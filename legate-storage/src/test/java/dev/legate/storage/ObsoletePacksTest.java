@@ -2,13 +2,9 @@ package dev.legate.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.core.proto.Acknowledge;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ObsoletePacksTest extends StoreFixture {
   @Test
   void keepsRepackedPushUntilThePeerAcknowledgesIt() throws IOException {
-    
+
     ObjectId tip = commitLargeFile(1);
     Path path = node.objects.files().getPath(node.push(history, "main", tip).getFiles(0));
     node.repackFully();
@@ -60,9 +56,10 @@ class ObsoletePacksTest extends StoreFixture {
   void deletesThePacksThatASnapshotReplaced() throws IOException {
     ObjectId tip = commitLargeFile(1);
     node.push(history, "main", tip);
-    node.repackFully(); node.acknowledgeAll(); try (var follower = new TestNode(directory.resolve("follower"))) {
+    node.repackFully();
+
+    try (var follower = new TestNode(directory.resolve("follower"))) {
       follower.push(history, "main", tip);
-      
 
       follower.shard.importSnapshot(new ByteArrayInputStream(SnapshotTest.export(node)));
       follower.shard.obsoletePacks().deleteUnusedSince(Instant.MAX);
@@ -80,7 +77,9 @@ class ObsoletePacksTest extends StoreFixture {
       node.push(history, "main", shared);
       ObjectId tip = pushEdits("main", 3);
 
-      ObjectPayload closure = Closures.buildPayload(node.objects, List.of(tip), List.of(shared, ObjectId.fromString("1".repeat(40))));
+      ObjectPayload closure =
+          Closures.buildPayload(
+              node.objects, List.of(tip), List.of(shared, ObjectId.fromString("1".repeat(40))));
       StoredFile pack = closure.getFiles(0);
       try (InputStream content = node.objects.files().open(pack, 0)) {
         peer.objects.files().receive(pack, 0, content);

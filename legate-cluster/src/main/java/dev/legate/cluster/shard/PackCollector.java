@@ -1,9 +1,7 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.cluster.proto.MemberStatus;
-import java.util.List;
-import java.util.Set;
 import com.google.common.collect.Comparators;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Deletes a node's {@linkplain ShardStore#obsoletePacks obsolete packs} once no other node of their
@@ -26,7 +26,7 @@ public final class PackCollector {
   private static final int REQUIRED_ROUND_COUNT = 12;
 
   /** {@code lastIndex} is the end of the longest log at {@code time}. */
-private record Round(Instant time, long lastIndex) {}
+  private record Round(Instant time, long lastIndex) {}
 
   private final NodeContext context;
   private final ShardRegistry shards;
@@ -60,17 +60,22 @@ private record Round(Instant time, long lastIndex) {}
     Deque<Round> rounds = roundsByShard.computeIfAbsent(shard.id(), _ -> new ArrayDeque<>());
     Instant time = Instant.now();
     Set<String> nodes = Placements.listHolders(context.topology().getPlacement(shard.id()));
-    List<MemberStatus> statuses = nodes.stream().filter(context.consensus().health()::isConnected).flatMap(node -> context.consensus().tryFetchStatus(node, shard.id()).stream()).toList();
+    List<MemberStatus> statuses =
+        nodes.stream()
+            .filter(context.consensus().health()::isConnected)
+            .flatMap(node -> context.consensus().tryFetchStatus(node, shard.id()).stream())
+            .toList();
     long requiredIndex = rounds.isEmpty() ? 0 : rounds.getLast().lastIndex();
-    if (statuses.stream().filter(status -> status.getAppliedIndex() >= requiredIndex).count() < nodes.size()) {
+    if (statuses.stream().filter(status -> status.getAppliedIndex() >= requiredIndex).count()
+        < nodes.size()) {
       rounds.clear();
       return;
     }
-    rounds.add(new Round(time, statuses.stream().mapToLong(MemberStatus::getLastIndex).max().orElseThrow()));
+    rounds.add(
+        new Round(
+            time, statuses.stream().mapToLong(MemberStatus::getLastIndex).max().orElseThrow()));
     if (rounds.size() > REQUIRED_ROUND_COUNT) {
       store.obsoletePacks().deleteUnusedSince(rounds.remove().time());
     }
   }
-
-  
 }

@@ -22,6 +22,7 @@ import dev.legate.core.routing.RoutingStep.Submit;
 import dev.legate.core.routing.RoutingStep.Unknown;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ import java.util.function.Supplier;
  */
 public final class Routing {
   private static final int MAX_ROUND_COUNT = 8;
+
+  /** With these, the callee does not answer, or a repeat of the request has taken over. */
+  private static final Set<Code> CODES_WITHOUT_CANCELLATION =
+      Set.of(Code.SITE_DISCONNECTED, Code.UNAVAILABLE, Code.ATTEMPT_CANCELED);
 
   /** What a routing needs to know about its site. */
   public interface Environment {
@@ -75,6 +80,14 @@ public final class Routing {
   public RoutingStep callSite(String callee) {
     Refusal notOwner = Refusal.newBuilder().setOwner(callee).build();
     return startRound(beginAttempt(callee, notOwner, () -> callSite(callee), this::answer));
+  }
+
+  /** Sends a call that stores no attempt, because its handler tolerates repeats. */
+  public static RoutingStep callIdempotent(String callee) {
+    Send send =
+        new Send(Attempt.newBuilder().setCallee(callee).build(), Refusal.getDefaultInstance());
+    return sendUntilAnswered(
+        send, /* replyLost= */ false, Answer::new, refusal -> reportLostReply(callee, refusal));
   }
 
   /** Refuses all further commands of a push or of another site's attempt, here and elsewhere. */
@@ -190,7 +203,8 @@ public final class Routing {
     Attempt.Builder attempt =
         Attempt.newBuilder().setRequestId(command.getRequestId()).setCallee(callee);
     if (!RequestView.isRepeatable(command) || !notOwner.getAttemptId().isEmpty()) {
-      return sendAttempt(attempt.setId(notOwner.getAttemptId()).build(), notOwner, onReply);
+      return sendAttempt(
+          new Send(attempt.setId(notOwner.getAttemptId()).build(), notOwner), nextRound, onReply);
     }
     attempt.setId(environment.createAttemptId());
     RoutingStep begin =
@@ -202,25 +216,63 @@ public final class Routing {
               }
               return begun.hasRefusal() || begun.getSequence() > 0
                   ? answer(begun)
-                  : sendAttempt(attempt.build(), notOwner, onReply);
+                  : sendAttempt(new Send(attempt.build(), notOwner), nextRound, onReply);
             });
     return new Perform(new RequireLink(notOwner), link -> link.hasRefusal() ? answer(link) : begin);
   }
 
   private RoutingStep sendAttempt(
-      Attempt attempt, Refusal notOwner, Function<CommandResult, RoutingStep> onReply) {
+      Send send, Supplier<RoutingStep> nextRound, Function<CommandResult, RoutingStep> onReply) {
+    return sendUntilAnswered(
+        send,
+        /* replyLost= */ false,
+        reply -> handleReply(send.attempt(), reply, onReply),
+        refusal -> resolveLostReply(send.attempt(), refusal, nextRound));
+  }
+
+  /** {@code onAmbiguousRefusal} takes a refusal that does not speak for an earlier send. */
+  private static RoutingStep sendUntilAnswered(
+      Send send,
+      boolean replyLost,
+      Function<CommandResult, RoutingStep> onReply,
+      Function<Refusal, RoutingStep> onAmbiguousRefusal) {
     return new Perform(
-        new Send(attempt, notOwner),
-        reply -> {
-          if (reply.getRefusal().getCode() == Code.ATTEMPT_CANCELED) {
-            return new Unknown(reply.getRefusal().getMessage());
-          }
-          // At the user's site, the commit that applies the record also ends the attempt.
-          boolean isEnded = reply.getSequence() > 0 && command.getAttemptId().isEmpty();
-          return attempt.getId().isEmpty() || isEnded
-              ? onReply.apply(reply)
-              : endAttempt(attempt.getId(), _ -> onReply.apply(reply));
-        });
+        send,
+        reply ->
+            switch (reply.getRefusal().getDetail()) {
+              case NOT_EXECUTED -> sendUntilAnswered(send, replyLost, onReply, onAmbiguousRefusal);
+              case REPLY_LOST ->
+                  sendUntilAnswered(send, /* replyLost= */ true, onReply, onAmbiguousRefusal);
+              default ->
+                  replyLost && reply.hasRefusal()
+                      ? onAmbiguousRefusal.apply(reply.getRefusal())
+                      : onReply.apply(reply);
+            });
+  }
+
+  private RoutingStep handleReply(
+      Attempt attempt, CommandResult reply, Function<CommandResult, RoutingStep> onReply) {
+    if (reply.getRefusal().getCode() == Code.ATTEMPT_CANCELED) {
+      return new Unknown(reply.getRefusal().getMessage());
+    }
+    // At the user's site, the commit that applies the record also ends the attempt.
+    boolean isEnded = reply.getSequence() > 0 && command.getAttemptId().isEmpty();
+    return attempt.getId().isEmpty() || isEnded
+        ? onReply.apply(reply)
+        : endAttempt(attempt.getId(), _ -> onReply.apply(reply));
+  }
+
+  /** A callee that answers can cancel the attempt, after which the next round finds its effect. */
+  private RoutingStep resolveLostReply(
+      Attempt attempt, Refusal refusal, Supplier<RoutingStep> nextRound) {
+    return attempt.getId().isEmpty() || CODES_WITHOUT_CANCELLATION.contains(refusal.getCode())
+        ? reportLostReply(attempt.getCallee(), refusal)
+        : cancelAttempt(
+            Refusal.newBuilder()
+                .setOwner(attempt.getCallee())
+                .setAttemptId(attempt.getId())
+                .build(),
+            nextRound);
   }
 
   /**
@@ -262,6 +314,12 @@ public final class Routing {
 
   private boolean isPrimary() {
     return environment.getSite().equals(environment.getPrimary());
+  }
+
+  private static RoutingStep reportLostReply(String callee, Refusal cause) {
+    return new Unknown(
+        "%s may have received the request, but %s".formatted(callee, cause.getMessage()),
+        Optional.of(cause));
   }
 
   private static RoutingStep reportUnanswered(CommandResult cause) {

@@ -5,6 +5,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** What a {@link Routing} does next. */
@@ -13,7 +14,11 @@ public sealed interface RoutingStep {
   record Answer(CommandResult result) implements RoutingStep {}
 
   /** The request may or may not take effect. */
-  record Unknown(String reason) implements RoutingStep {}
+  record Unknown(String reason, Optional<Refusal> cause) implements RoutingStep {
+    Unknown(String reason) {
+      this(reason, Optional.empty());
+    }
+  }
 
   /**
    * The driver performs {@code action} and passes its result or refusal to {@code next}. If the
@@ -38,7 +43,9 @@ public sealed interface RoutingStep {
   /** Refuses unless this site is connected to the owner that {@code notOwner} names. */
   record RequireLink(Refusal notOwner) implements Action {}
 
-  /** Sends the request to the attempt's callee, and applies the records that its reply names. */
+  /**
+   * Sends the request once to the attempt's callee, and applies the records that its reply names.
+   */
   record Send(Attempt attempt, Refusal notOwner) implements Action {}
 
   /** Has {@code callee} close the attempt, and applies the records that its reply names. */

@@ -31,6 +31,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.util.IdentityHashMap;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -48,7 +49,7 @@ public final class CommandRouter {
   private final Clock clock;
   private final Links links;
   private final SiteTransport transport;
-  private final Forwarder forwarder;
+  
   private final LeaseSteps leaseSteps;
   private final LeaseLoans loans;
   private final ProjectInitializer initializer;
@@ -74,7 +75,7 @@ public final class CommandRouter {
     this.clock = clock;
     this.links = links;
     this.transport = transport;
-    this.forwarder = new Forwarder(site, cluster, calls);
+    
     this.leaseSteps = leaseSteps;
     this.loans = new LeaseLoans(site, cluster, calls, leaseSteps, this::execute);
     this.initializer = initializer;
@@ -99,7 +100,7 @@ public final class CommandRouter {
       cluster.replicateFiles(command.getProjectId(), command.getObjects());
       return route(stamped.build());
     } catch (RefusedException e) {
-      return toResult(e);
+      return e.toResult(site.name());
     }
   }
 
@@ -130,7 +131,8 @@ public final class CommandRouter {
   public void requireAnswered(long projectId, String requestId, Refusal refusal) {
     Routing routing =
         createRouting(Command.newBuilder().setProjectId(projectId).setRequestId(requestId));
-    if (!runFrom(routing.answer(toResult(new RefusedException(refusal))), routing).hasRefusal()) {
+    if (!runFrom(routing.answer(new RefusedException(refusal).toResult(site.name())), routing)
+        .hasRefusal()) {
       throw new OutcomeUnknownException(
           "another attempt of this request has taken effect: " + refusal.getMessage());
     }
@@ -157,22 +159,22 @@ public final class CommandRouter {
   }
 
   private CommandResult runFrom(RoutingStep first, Routing routing) {
-    return runFrom(first, routing, send -> forwardCommand(routing.getCommand(), send));
+    // A routing repeats the same action to send an attempt again.
+    IdentityHashMap<RoutingStep.Send, Forward> forwards = new IdentityHashMap<>(1);
+    return runFrom(
+        first,
+        routing,
+        send ->
+            forwardCommand(
+                forwards.computeIfAbsent(
+                    send, _ -> new Forward(site, cluster, calls, routing.getCommand(), send)),
+                send));
   }
 
   private CommandResult runFrom(
       RoutingStep first, Routing routing, Function<RoutingStep.Send, CommandResult> sender) {
-    RoutingStep step = first;
-    while (true) {
-      switch (step) {
-        case RoutingStep.Answer answer -> {
-          return answer.result();
-        }
-        case RoutingStep.Unknown unknown -> throw new OutcomeUnknownException(unknown.reason());
-        case RoutingStep.Perform perform ->
-            step = perform.next().apply(performAction(perform.action(), routing, sender));
-      }
-    }
+    return RoutingLoop.runSteps(
+        site.name(), first, action -> performAction(action, routing, sender));
   }
 
   private CommandResult performAction(
@@ -180,28 +182,19 @@ public final class CommandRouter {
       Routing routing,
       Function<RoutingStep.Send, CommandResult> sender) {
     CommandResult result = CommandResult.getDefaultInstance();
-    try {
-      switch (action) {
-        case RoutingStep.Submit submit -> result = leaseSteps.submit(submit.command());
-        case RoutingStep.Send send -> result = sender.apply(send);
-        case RoutingStep.ReadProgress read ->
-            result = readProgress(routing.getCommand(), read.linearizable());
-        case RoutingStep.Prepare prepare -> prepareCommand(routing, prepare.refusal());
-        case RoutingStep.ReturnLeases loan ->
-            Preparation.run(
-                () -> loans.returnAll(routing.getCommand().getProjectId(), loan.scopes()));
-        case RoutingStep.RequireLink link -> requireLink(link.notOwner());
-        case RoutingStep.Cancel cancel ->
-            cancelAttempt(routing.getCommand().getProjectId(), cancel);
-      }
-    } catch (RefusedException e) {
-      return toResult(e);
+    switch (action) {
+      case RoutingStep.Submit submit -> result = leaseSteps.submit(submit.command());
+      case RoutingStep.Send send -> result = sender.apply(send);
+      case RoutingStep.ReadProgress read ->
+          result = readProgress(routing.getCommand(), read.linearizable());
+      case RoutingStep.Prepare prepare -> prepareCommand(routing, prepare.refusal());
+      case RoutingStep.ReturnLeases loan ->
+          Preparation.run(
+              () -> loans.returnAll(routing.getCommand().getProjectId(), loan.scopes()));
+      case RoutingStep.RequireLink link -> requireLink(link.notOwner());
+      case RoutingStep.Cancel cancel -> cancelAttempt(routing.getCommand().getProjectId(), cancel);
     }
     return result;
-  }
-
-  private CommandResult toResult(RefusedException refused) {
-    return CommandResult.newBuilder().setSite(site.name()).setRefusal(refused.getRefusal()).build();
   }
 
   private CommandResult readProgress(Command command, boolean linearizable) {
@@ -238,12 +231,10 @@ public final class CommandRouter {
     }
   }
 
-  private CommandResult forwardCommand(Command command, RoutingStep.Send send) {
-    Timer.Sample sample = Timer.start();
+  private CommandResult forwardCommand(Forward forward, RoutingStep.Send send) {
     try {
-      CommandResult result =
-          forwarder.forward(command, send.attempt(), send.notOwner().getLogPosition());
-      sample.stop(forwardTimer);
+      CommandResult result = forward.sendCommand();
+      forwardTimer.record(forward.getElapsed());
       return result;
     } catch (RefusedException e) {
       throw e.getCode() == Code.SITE_DISCONNECTED && e.getRefusal().getSubject().isEmpty()

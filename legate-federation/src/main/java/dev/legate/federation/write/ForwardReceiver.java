@@ -67,7 +67,7 @@ public final class ForwardReceiver {
   }
 
   public void registerMethods(SiteCalls calls) {
-    calls.register(Forwarder.FORWARD, this::receiveCommand);
+    calls.register(Forward.METHOD, this::receiveCommand);
   }
 
   private ForwardResult receiveCommand(String sender, long projectId, Command received) {

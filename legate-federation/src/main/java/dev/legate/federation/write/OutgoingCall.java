@@ -1,13 +1,14 @@
 package dev.legate.federation.write;
 
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.FederationConfig;
@@ -29,25 +30,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * One call to another site, sent until it is answered. After a send without an answer, every
- * failure is an unknown outcome.
+ * One call to another site. It keeps its progress between sends, which {@link
+ * dev.legate.core.routing.Routing} repeats.
  */
 final class OutgoingCall {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
-  /** What a request needs besides its body. */
-  interface Content {
-    Content NONE = new Content() {};
-
-    default List<StoredFile> listFiles() {
-      return List.of();
-    }
-
-    /** Returns the request to send instead, if {@code responseBody} asks for more content. */
-    default Optional<CallRequest> amendRequest(ByteString responseBody) {
-      return Optional.empty();
-    }
-  }
 
   private final LocalSite site;
   private final SiteLog cluster;
@@ -58,6 +45,7 @@ final class OutgoingCall {
   private final ProjectWatcher watcher;
   private final String callee;
   private final long projectId;
+  private final LogState log;
   private final AtomicLong streamProgressCount = new AtomicLong();
 
   private BooleanSupplier connected = () -> false;
@@ -65,8 +53,9 @@ final class OutgoingCall {
   private long missingRecordCount = Long.MAX_VALUE;
   private long mostSentFileBytes;
   private int earlyRecordCount;
-  private boolean possiblyExecuted;
+  private CallRequest request;
 
+  /** The callee runs {@code request} after the records of {@code log} that it depends on. */
   OutgoingCall(
       LocalSite site,
       SiteLog cluster,
@@ -75,8 +64,13 @@ final class OutgoingCall {
       SiteTransport transport,
       CallOrdering ordering,
       ProjectWatcher watcher,
-      String callee,
-      long projectId) {
+      long projectId,
+      CallRequest request,
+      LogState log) {
+    if (!log.getStreamFault().isEmpty()) {
+      throw new RefusedException(
+          Code.STREAM_FAULT, "the project's replication is stopped: " + log.getStreamFault());
+    }
     this.site = site;
     this.cluster = cluster;
     this.config = config;
@@ -84,95 +78,78 @@ final class OutgoingCall {
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
-    this.callee = callee;
+    this.callee = request.getCallee();
     this.projectId = projectId;
+    this.log = log;
     this.progressDeadline = Deadline.after(config.progressTimeout());
+    this.request = orderRequest(request.toBuilder());
+  }
+
+  /** Returns the refusal after which a routing sends the call again. */
+  static RefusedException requestResend(Detail cause) {
+    return new RefusedException(
+        Refusal.newBuilder()
+            .setCode(Code.UNAVAILABLE)
+            .setDetail(cause)
+            .setMessage("the call must be sent again")
+            .build());
   }
 
   /**
-   * Sends {@code request} behind the records of {@code log}, and returns a response that has a
-   * body.
+   * Sends {@code files} and the request once. Returns a response with a body, or throws a refusal,
+   * which may be {@link #requestResend}.
    */
-  CallResponse send(CallRequest request, LogState log, Content content) {
-    try {
-      CallResponse response = sendUntilAnswered(request, log, content);
-      if (response.hasRefusal()) {
-        // The state that caused the refusal, such as a handoff, decides what the caller does next.
-        watcher.awaitRecords(projectId, response.getApplied(), connected);
-        throw new RefusedException(response.getRefusal());
-      }
-      return response;
-    } catch (RefusedException e) {
-      throw toFailure(e);
+  CallResponse sendRequest(List<StoredFile> files) {
+    if (progressDeadline.isExpired()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "the request to %s made no progress for %d s"
+              .formatted(callee, config.progressTimeout().toSeconds()));
     }
+    Route route = transport.openRoute(callee, projectId);
+    connected = route.link()::isConnected;
+    if (request.getAfter().equals(log.getApplied())) {
+      ordering.expedite(projectId, route.link().peer(), log, this::observeStreamProgress);
+    }
+    CallResponse response = exchangeMessages(route, files);
+    if (response.hasMissingRecordCount()) {
+      if (response.getMissingRecordCount() < missingRecordCount) {
+        missingRecordCount = response.getMissingRecordCount();
+        recordProgress();
+      }
+      throw requestResend(Detail.NOT_EXECUTED);
+    }
+    if (response.hasUncoveredReads()) {
+      request = orderRequest(request.toBuilder().mergeCoveredReads(response.getUncoveredReads()));
+      throw requestResend(Detail.NOT_EXECUTED);
+    }
+    if (response.hasRefusal()) {
+      // The state that caused the refusal, such as a handoff, decides what the caller does next.
+      watcher.awaitRecords(projectId, response.getApplied(), connected);
+      throw new RefusedException(response.getRefusal());
+    }
+    return response;
+  }
+
+  void replaceRequest(CallRequest replacement) {
+    mostSentFileBytes = 0;
+    request = orderRequest(replacement.toBuilder());
   }
 
   /** Waits for records that the callee wrote. The call has had its effect, so it never refuses. */
   void awaitRecords(VersionVector target) {
-    possiblyExecuted = true;
+    String failure =
+        "%s accepted the request, but its result has not reached %s".formatted(callee, site.name());
     try {
       if (!watcher.awaitRecords(projectId, target, connected)) {
-        throw new OutcomeUnknownException(
-            "%s accepted the request, but its result has not reached %s"
-                .formatted(callee, site.name()));
+        throw new OutcomeUnknownException(failure);
       }
     } catch (RefusedException e) {
-      throw toFailure(e);
+      throw new OutcomeUnknownException(failure, e);
     }
   }
 
-  RuntimeException toFailure(RefusedException refused) {
-    return possiblyExecuted
-        ? new OutcomeUnknownException(
-            "%s may have received the request, but %s".formatted(callee, refused.getMessage()),
-            refused)
-        : refused;
-  }
-
-  private CallResponse sendUntilAnswered(CallRequest request, LogState log, Content content) {
-    if (!log.getStreamFault().isEmpty()) {
-      throw new RefusedException(
-          Code.STREAM_FAULT, "the project's replication is stopped: " + log.getStreamFault());
-    }
-    CallRequest orderedRequest = orderRequest(request.toBuilder(), log);
-    while (!progressDeadline.isExpired()) {
-      Route route = transport.openRoute(callee, projectId);
-      connected = route.link()::isConnected;
-      if (orderedRequest.getAfter().equals(log.getApplied())) {
-        ordering.expedite(projectId, route.link().peer(), log, this::observeStreamProgress);
-      }
-      if (trySendFiles(route, content.listFiles())) {
-        Optional<CallResponse> response = trySendRequest(route, orderedRequest);
-        if (response.filter(CallResponse::hasUncoveredReads).isPresent()) {
-          orderedRequest =
-              orderRequest(
-                  orderedRequest.toBuilder()
-                      .mergeCoveredReads(response.orElseThrow().getUncoveredReads()),
-                  log);
-          continue;
-        }
-        Optional<CallRequest> amended =
-            response
-                .filter(CallResponse::hasBody)
-                .flatMap(answered -> content.amendRequest(answered.getBody()));
-        if (amended.isPresent()) {
-          mostSentFileBytes = 0;
-          orderedRequest = orderRequest(amended.get().toBuilder(), log);
-          continue;
-        }
-        if (response.isPresent()) {
-          return response.get();
-        }
-      }
-      Blocking.sleep(RETRY_DELAY);
-    }
-    throw new RefusedException(
-        Code.UNAVAILABLE,
-        "the request to %s made no progress for %d s"
-            .formatted(callee, config.progressTimeout().toSeconds()));
-  }
-
-  private CallRequest orderRequest(CallRequest.Builder request, LogState log) {
+  private CallRequest orderRequest(CallRequest.Builder request) {
     Optional<EarlyDelivery.Result> early =
         ordering.tryOvertake(projectId, site.topology().getNextHop(callee), log, request.build());
     recordProgress();
@@ -196,59 +173,45 @@ final class OutgoingCall {
     }
   }
 
-  private boolean trySendFiles(Route route, List<StoredFile> files) {
+  private CallResponse exchangeMessages(Route route, List<StoredFile> files) {
+    // A file has no effect until a command names it.
+    boolean possiblyExecuted = false;
+    try {
+      sendFiles(route, files);
+      possiblyExecuted = true;
+      return route.send(SiteCalls.CALL, request);
+    } catch (RpcException e) {
+      throw backOff(possiblyExecuted && e.isPossiblyDelivered());
+    } catch (OutcomeUnknownException e) {
+      throw backOff(possiblyExecuted);
+    } catch (RefusedException e) {
+      // One unavailable node says nothing about the other nodes of its site.
+      throw e.getCode() == Code.UNAVAILABLE ? backOff(/* possiblyExecuted= */ false) : e;
+    }
+  }
+
+  private static RefusedException backOff(boolean possiblyExecuted) {
+    Blocking.sleep(RETRY_DELAY);
+    return requestResend(possiblyExecuted ? Detail.REPLY_LOST : Detail.NOT_EXECUTED);
+  }
+
+  private void sendFiles(Route route, List<StoredFile> files) {
     Flow flow = new Flow();
     AtomicLong sentBytes = new AtomicLong();
-    try {
-      Blocking.await(
-          FileTransfer.sendAll(
-              cluster,
-              scheduler,
-              route,
-              files,
-              byteCount -> {
-                // Repeating bytes of an earlier attempt is not progress.
-                if (sentBytes.addAndGet(byteCount) > mostSentFileBytes) {
-                  mostSentFileBytes = sentBytes.get();
-                  recordProgress();
-                }
-                return route.link().flowControl().acquireLive(flow, byteCount);
-              }));
-      return true;
-    } catch (RpcException | OutcomeUnknownException e) {
-      // A file has no effect until a command names it.
-      return false;
-    } catch (RefusedException e) {
-      rethrowUnlessUnavailable(e);
-      return false;
-    }
-  }
-
-  private Optional<CallResponse> trySendRequest(Route route, CallRequest request) {
-    try {
-      CallResponse response = route.send(SiteCalls.CALL, request);
-      if (!response.hasMissingRecordCount()) {
-        return Optional.of(response);
-      }
-      if (response.getMissingRecordCount() < missingRecordCount) {
-        missingRecordCount = response.getMissingRecordCount();
-        recordProgress();
-      }
-    } catch (RpcException e) {
-      possiblyExecuted |= e.isPossiblyDelivered();
-    } catch (OutcomeUnknownException e) {
-      possiblyExecuted = true;
-    } catch (RefusedException e) {
-      rethrowUnlessUnavailable(e);
-    }
-    return Optional.empty();
-  }
-
-  /** One unavailable node says nothing about the other nodes of its site. */
-  private static void rethrowUnlessUnavailable(RefusedException refused) {
-    if (refused.getCode() != Code.UNAVAILABLE) {
-      throw refused;
-    }
+    Blocking.await(
+        FileTransfer.sendAll(
+            cluster,
+            scheduler,
+            route,
+            files,
+            byteCount -> {
+              // Repeating bytes of an earlier attempt is not progress.
+              if (sentBytes.addAndGet(byteCount) > mostSentFileBytes) {
+                mostSentFileBytes = sentBytes.get();
+                recordProgress();
+              }
+              return route.link().flowControl().acquireLive(flow, byteCount);
+            }));
   }
 
   private void recordProgress() {

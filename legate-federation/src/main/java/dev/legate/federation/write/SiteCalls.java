@@ -10,8 +10,10 @@ import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attempt;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.routing.Routing;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
@@ -125,9 +127,9 @@ public final class SiteCalls {
         .build();
   }
 
-  OutgoingCall openCall(String callee, long projectId) {
+  OutgoingCall openCall(long projectId, CallRequest request, LogState log) {
     return new OutgoingCall(
-        site, cluster, config, scheduler, transport, ordering, watcher, callee, projectId);
+        site, cluster, config, scheduler, transport, ordering, watcher, projectId, request, log);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {
@@ -135,9 +137,17 @@ public final class SiteCalls {
       return methods.dispatch(
           request.getMethod(), request.getCaller(), projectId, request.getBody());
     }
-    OutgoingCall call = openCall(request.getCallee(), projectId);
-    CallResponse response = call.send(request, readLog(projectId), OutgoingCall.Content.NONE);
-    call.awaitRecords(response.getApplied());
+    OutgoingCall call = openCall(projectId, request, readLog(projectId));
+    CallResponse.Builder response = CallResponse.newBuilder();
+    RefusedException.requireAccepted(
+        RoutingLoop.runSteps(
+            site.name(),
+            Routing.callIdempotent(request.getCallee()),
+            _ -> {
+              response.mergeFrom(call.sendRequest(/* files= */ List.of()));
+              call.awaitRecords(response.getApplied());
+              return CommandResult.getDefaultInstance();
+            }));
     return response.getBody();
   }
 
