@@ -16,6 +16,7 @@ import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,7 +44,7 @@ public final class ActivityObserver implements RecordListener {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
-  private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final Delegator delegator;
 
   private final Counter refillCounter;
@@ -69,7 +70,9 @@ public final class ActivityObserver implements RecordListener {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
-    this.scheduler = scheduler;
+    this.worker =
+        scheduler.createWorker(
+            "analyze-project-activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
     this.delegator = delegator;
 
     this.refillCounter = meters.counter("legate.numbers.refills");
@@ -77,7 +80,7 @@ public final class ActivityObserver implements RecordListener {
   }
 
   public void start() {
-    scheduler.repeat("analyze-project-activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
+    worker.start();
   }
 
   boolean hasUnanalyzedRecords(long projectId) {
@@ -106,6 +109,7 @@ public final class ActivityObserver implements RecordListener {
       }
       if (site.topology().isPrimary()) {
         changedProjects.put(projectId, new ChangedProject(shardId, logged.position()));
+        worker.signal();
       }
       for (Change change : logged.record().getChangesList()) {
         if (change.getNumbers().hasConsumed()) {
@@ -120,9 +124,10 @@ public final class ActivityObserver implements RecordListener {
     }
   }
 
-  private void analyzeChangedProjects() {
-    if (changedProjects.isEmpty() || site.isRecovering()) {
-      return;
+  /** Returns whether any project remains to be analyzed. */
+  private boolean analyzeChangedProjects() {
+    if (site.isRecovering()) {
+      return true;
     }
     changedProjects.entrySet().removeIf(entry -> isAnalyzed(entry.getKey(), entry.getValue()));
     List<Command> commands =
@@ -134,6 +139,7 @@ public final class ActivityObserver implements RecordListener {
     if (!commands.isEmpty()) {
       cluster.submitAll(commands);
     }
+    return !changedProjects.isEmpty();
   }
 
   private boolean isAnalyzed(long projectId, ChangedProject changed) {

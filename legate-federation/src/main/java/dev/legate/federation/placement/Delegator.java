@@ -21,6 +21,7 @@ import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class Delegator {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final Clock clock;
   private final Links links;
   private final SiteCalls calls;
@@ -67,6 +69,7 @@ public final class Delegator {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
+    this.worker = scheduler.createWorker("delegate-scopes", INTERVAL, this::sendRequests);
     this.clock = clock;
     this.links = links;
     this.calls = calls;
@@ -75,7 +78,7 @@ public final class Delegator {
   }
 
   public void start() {
-    scheduler.repeat("delegate-scopes", INTERVAL, this::sendRequests);
+    worker.start();
     scheduler.repeat("resume-transfers-of-delegations", RESUME_INTERVAL, this::resumeTransfers);
   }
 
@@ -91,13 +94,15 @@ public final class Delegator {
   void requestDelegation(String scope, String nextSite) {
     if (isDue(readDelegations().getEntry(scope), nextSite)) {
       requestedSitesByScope.put(scope, nextSite);
+      worker.signal();
     }
   }
 
-  private void sendRequests() {
+  /** Returns whether any request remains. */
+  private boolean sendRequests() {
     if (requestedSitesByScope.isEmpty()
         || !site.topology().listPeers().stream().allMatch(links::isReachable)) {
-      return;
+      return !requestedSitesByScope.isEmpty();
     }
     DelegationList requests =
         toList(
@@ -108,6 +113,7 @@ public final class Delegator {
     requests
         .getDelegationsList()
         .forEach(request -> requestedSitesByScope.remove(request.getScope(), request.getSite()));
+    return !requestedSitesByScope.isEmpty();
   }
 
   /** Ends the transfers of a node that failed. If that node is only slow, one of the two wins. */

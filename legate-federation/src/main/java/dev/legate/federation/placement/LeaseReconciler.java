@@ -24,6 +24,7 @@ import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.LeaseSteps;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
 import java.time.Duration;
@@ -53,6 +54,7 @@ public final class LeaseReconciler implements RecordListener {
   private final SiteCluster cluster;
   private final FederationConfig config;
   private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final Clock clock;
   private final Links links;
   private final LeaseSteps leaseSteps;
@@ -77,6 +79,7 @@ public final class LeaseReconciler implements RecordListener {
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
+    this.worker = scheduler.createWorker("reconcile-leases", INTERVAL, this::reconcileProjects);
     this.clock = clock;
     this.links = links;
     this.leaseSteps = leaseSteps;
@@ -91,12 +94,13 @@ public final class LeaseReconciler implements RecordListener {
   }
 
   public void start() {
-    scheduler.repeat("reconcile-leases", INTERVAL, this::reconcileProjects);
+    worker.start();
   }
 
   public void onLeadershipChanged(int shardId, boolean leader) {
     if (leader) {
       lastSweptProjectId.set(0);
+      worker.signal();
     }
   }
 
@@ -105,7 +109,7 @@ public final class LeaseReconciler implements RecordListener {
     if (site.topology().isPrimary()) {
       // The project has arrived from another shard.
       if (records.isEmpty()) {
-        dirtyProjectIds.add(projectId);
+        markDirty(projectId);
       }
       records.stream()
           .flatMap(logged -> Records.flatten(logged.record()))
@@ -123,15 +127,28 @@ public final class LeaseReconciler implements RecordListener {
         || change.hasProtection()
         || change.hasSite()
         || ActivityAnalysis.isBranchCreation(change)) {
-      dirtyProjectIds.add(projectId);
+      markDirty(projectId);
     }
   }
 
-  private void reconcileProjects() {
-    if (!site.topology().isPrimary() || site.isRecovering()) {
-      return;
+  private void markDirty(long projectId) {
+    dirtyProjectIds.add(projectId);
+    worker.signal();
+  }
+
+  /** Returns whether any project remains to be examined. */
+  private boolean reconcileProjects() {
+    if (!site.topology().isPrimary()) {
+      return false;
     }
-    advanceSweep();
+    if (!site.isRecovering()) {
+      advanceSweep();
+      reconcileDirtyProjects();
+    }
+    return !dirtyProjectIds.isEmpty() || lastSweptProjectId.get() != SWEEP_FINISHED;
+  }
+
+  private void reconcileDirtyProjects() {
     for (long projectId : List.copyOf(dirtyProjectIds)) {
       if (runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
           && !runningProjectIds.contains(projectId)) {

@@ -49,7 +49,7 @@ public final class CommandRouter {
   private final Clock clock;
   private final Links links;
   private final SiteTransport transport;
-  
+
   private final LeaseSteps leaseSteps;
   private final LeaseLoans loans;
   private final ProjectInitializer initializer;
@@ -75,7 +75,7 @@ public final class CommandRouter {
     this.clock = clock;
     this.links = links;
     this.transport = transport;
-    
+
     this.leaseSteps = leaseSteps;
     this.loans = new LeaseLoans(site, cluster, calls, leaseSteps, this::execute);
     this.initializer = initializer;

@@ -19,6 +19,7 @@ import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -44,7 +45,7 @@ public final class HandoffLimiter implements RecordListener {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
-  private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final Links links;
   private final Counter handoffCounter;
   private final Set<PendingHandoff> pending = ConcurrentHashMap.newKeySet();
@@ -60,14 +61,14 @@ public final class HandoffLimiter implements RecordListener {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
-    this.scheduler = scheduler;
+    this.worker = scheduler.createWorker("track-handoffs", POLL_INTERVAL, this::removeFinished);
     this.links = links;
     this.handoffCounter = meters.counter("legate.lease.handoffs");
     Gauge.builder("legate.lease.handoffs.unacknowledged", pending::size).register(meters);
   }
 
   public void start() {
-    scheduler.repeat("track-handoffs", POLL_INTERVAL, () -> pending.removeIf(this::isFinished));
+    worker.start();
   }
 
   @Override
@@ -88,6 +89,7 @@ public final class HandoffLimiter implements RecordListener {
           pending.add(
               new PendingHandoff(
                   projectId, record.getSequence(), site.topology().getNextHop(otherSite), expiry));
+          worker.signal();
           if (change.hasLease() && cluster.isLeader(shardId)) {
             handoffCounter.increment();
           }
@@ -131,6 +133,12 @@ public final class HandoffLimiter implements RecordListener {
 
   private int getLimit() {
     return config.leases().maxUnacknowledgedHandoffs();
+  }
+
+  /** Returns whether any handoff is still pending. */
+  private boolean removeFinished() {
+    pending.removeIf(this::isFinished);
+    return !pending.isEmpty();
   }
 
   private boolean isFinished(PendingHandoff handoff) {

@@ -1,5 +1,6 @@
 package dev.legate.storage.scheduler;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +28,18 @@ public final class PeriodicTask implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  /** A {@link Step} that returns whether work remains. */
+  @FunctionalInterface
+  public interface WorkerStep {
+    boolean run() throws IOException, InterruptedException;
+  }
+
+  /**
+   * A step starts {@code min} after the previous one if there is a reason, and otherwise {@code
+   * max}.
+   */
+  record Intervals(Duration min, Duration max) {}
+
   private final MonotonicClock clock;
   private final Thread thread;
   private final Consumer<PeriodicTask> closeListener;
@@ -39,13 +52,13 @@ public final class PeriodicTask implements AutoCloseable {
 
   PeriodicTask(
       String name,
-      Duration interval,
-      Step step,
+      Intervals intervals,
+      WorkerStep step,
       MonotonicClock clock,
       Consumer<PeriodicTask> closeListener) {
     this.clock = clock;
     this.closeListener = closeListener;
-    thread = Thread.ofPlatform().daemon().name(name).unstarted(() -> repeatStep(interval, step));
+    thread = Thread.ofPlatform().daemon().name(name).unstarted(() -> repeatStep(intervals, step));
   }
 
   /** Runs the first step now. */
@@ -53,7 +66,7 @@ public final class PeriodicTask implements AutoCloseable {
     thread.start();
   }
 
-  /** Ensures that a step starts after this call, before the interval ends. Does not block. */
+  /** Ensures that a step starts soon after this call. Does not block. */
   public void signal() {
     if (!signaled) {
       signaled = true;
@@ -77,27 +90,33 @@ public final class PeriodicTask implements AutoCloseable {
     thread.interrupt();
   }
 
-  private void repeatStep(Duration interval, Step step) {
+  private void repeatStep(Intervals intervals, WorkerStep step) {
     lastSuccessNanos = clock.readNanos();
     nextWarningNanos = lastSuccessNanos;
     try {
       while (!closed) {
         signaled = false;
         boolean succeeded = tryStep(step);
-        long endNanos = clock.readNanos();
-        if (!succeeded) {
-          waitUntil(endNanos + FAILURE_DELAY.toNanos(), () -> closed);
+        // A failed worker has work left, whereas a plain task retries after its interval.
+        if (!succeeded && intervals.min().isPositive()) {
+          signaled = true;
         }
-        waitUntil(endNanos + interval.toNanos(), () -> closed || signaled);
+        long endNanos = clock.readNanos();
+        Duration minDelay =
+            succeeded ? intervals.min() : Comparators.max(intervals.min(), FAILURE_DELAY);
+        waitUntil(endNanos + minDelay.toNanos(), () -> closed);
+        waitUntil(endNanos + intervals.max().toNanos(), () -> closed || signaled);
       }
     } catch (InterruptedException e) {
       logger.debug("{} stopped", thread.getName());
     }
   }
 
-  private boolean tryStep(Step step) throws InterruptedException {
+  private boolean tryStep(WorkerStep step) throws InterruptedException {
     try {
-      step.run();
+      if (step.run()) {
+        signaled = true;
+      }
       lastSuccessNanos = clock.readNanos();
       reportedOutage = "";
       return true;

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
  * tasks on virtual threads.
  */
 public final class Scheduler implements AutoCloseable {
+  static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
+
   private static final Logger logger = LoggerFactory.getLogger(Scheduler.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,14 +41,27 @@ public final class Scheduler implements AutoCloseable {
     return new Scheduler(clock);
   }
 
-  /** Returns a task that runs {@code step} once it is started. It can be signaled before. */
+  /**
+   * Returns a task that runs {@code step} when it is started, after each interval, and after each
+   * signal.
+   */
   public PeriodicTask createTask(String name, Duration interval, PeriodicTask.Step step) {
-    PeriodicTask task = new PeriodicTask(name, interval, step, clock, periodicTasks::remove);
-    periodicTasks.add(task);
-    if (!isRunning()) {
-      task.close();
-    }
-    return task;
+    return addTask(
+        name,
+        new PeriodicTask.Intervals(Duration.ZERO, interval),
+        () -> {
+          step.run();
+          return false;
+        });
+  }
+
+  /**
+   * Returns a task that, once started, runs {@code step} after a signal and then for as long as
+   * work remains, with a pause of {@code interval} after each run. It also runs every {@link
+   * #IDLE_INTERVAL}, because a node that catches up from a snapshot misses events.
+   */
+  public PeriodicTask createWorker(String name, Duration interval, PeriodicTask.WorkerStep step) {
+    return addTask(name, new PeriodicTask.Intervals(interval, IDLE_INTERVAL), step);
   }
 
   /** Runs {@code step} now, and again {@code interval} after each run. */
@@ -87,6 +102,16 @@ public final class Scheduler implements AutoCloseable {
     if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT)) {
       logger.warn("Background tasks did not stop within {}", CLOSE_TIMEOUT);
     }
+  }
+
+  private PeriodicTask addTask(
+      String name, PeriodicTask.Intervals intervals, PeriodicTask.WorkerStep step) {
+    PeriodicTask task = new PeriodicTask(name, intervals, step, clock, periodicTasks::remove);
+    periodicTasks.add(task);
+    if (!isRunning()) {
+      task.close();
+    }
+    return task;
   }
 
   private void runAndLog(String name, Runnable task) {
