@@ -1,5 +1,6 @@
 package dev.legate.cluster;
 
+import dev.legate.cluster.shard.PackCollector;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
@@ -55,8 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterNode implements SiteCluster, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ClusterNode.class);
 
-  /** After this, a shard without a leader no longer keeps the node from serving the others. */
-  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
+  
 
   private final NodeContext context;
   private final RpcServer rpcServer;
@@ -70,10 +70,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
   private final List<PeriodicTask> tasks;
-  private final Deadline startupDeadline = Deadline.after(STARTUP_TIMEOUT);
+  private final NodeReadiness readiness;
   private volatile BooleanSupplier serverStarted = () -> true;
-  private volatile boolean startedUp;
-  private volatile boolean draining;
+  
+  
 
   private ClusterNode(
       NodeContext context, ProjectView localCatalog, Optional<Topology> foundingTopology)
@@ -90,7 +90,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     dataLossMarker = new DataLossMarker(settings.dataDirectory());
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
-    ProjectDirectory projectDirectory =
+    readiness = new NodeReadiness(context, shards, catalog); ProjectDirectory projectDirectory =
         new ProjectDirectory(this, localCatalog, context.topology());
     router = new ProjectRouter(context, shards, projectDirectory, catalog);
     moves = new ProjectMoves(this, projectDirectory);
@@ -114,19 +114,18 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             id -> shards.get(id).client(),
             foundingTopology);
     RetentionEnforcer retention = new RetentionEnforcer(this, context.config(), context.meters());
-    Scheduler scheduler = context.scheduler();
+    PackCollector packCollector = new PackCollector(context, shards);
+Scheduler scheduler = context.scheduler();
     tasks =
         List.of(
             scheduler.createTask(
                 "catalog-refresh",
                 context.config().maxCatalogStaleness().dividedBy(10),
                 catalog::sync),
-            scheduler.createTask(
-                "replica-placement",
+            createCatalogWorker("replica-placement",
                 Duration.ofMillis(100),
                 () -> shards.reconcile(runningRequests)),
-            scheduler.createTask(
-                "topology-controller", Duration.ofMillis(200), controller::advance),
+            createCatalogWorker("topology-controller", Duration.ofMillis(200), () -> { controller.advance(); return isLeader(METADATA_SHARD_ID); }),
             scheduler.createTask(
                 "shard-preassignment",
                 ShardPreassigner.INTERVAL,
@@ -141,14 +140,14 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                     loadCollector.clearLoads();
                   }
                 }),
-            scheduler.createTask("project-moves", Duration.ofMillis(100), mover::advanceMove),
+            createCatalogWorker("project-moves", Duration.ofMillis(100), () -> { context.topology().reload(); mover.advanceMove(); return context.topology().get().hasMove(); }),
             scheduler.createTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
-            scheduler.createTask("leader-duties", Duration.ofMillis(250), this::advanceLeadership),
+            scheduler.createTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership),
             scheduler.createTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             scheduler.createTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
             scheduler.createTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
-            scheduler.createTask(
-                "request-expiry", Duration.ofSeconds(30), retention::expireRequests),
+            scheduler.createTask("pack-collection", packCollector.getInterval(), packCollector::collectPacks),
+scheduler.createTask("request-expiry", Duration.ofSeconds(30), retention::expireRequests),
             scheduler.createTask("record-trimming", retention.getInterval(), retention::trimLogs),
             scheduler.createTask(
                 "object-pruning", retention.getInterval(), retention::pruneObjects));
@@ -198,7 +197,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   /** Opens the ports and begins recovery, without waiting for other nodes. */
   public void start() throws IOException {
     context.consensus().start();
-    context.consensus().health().start(this::canServe, context.rpcClient()::renewConnections);
+    context.consensus().health().start(readiness::canServe, context.rpcClient()::renewConnections);
     shards.start();
     rpcServer.start();
     tasks.forEach(PeriodicTask::start);
@@ -206,13 +205,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   /** Hands the shards that this node leads to other nodes, ahead of a planned stop. */
   public void drain() {
-    draining = true;
+    readiness.startDraining();
     placementReconciler.drain();
   }
 
   @Override
   public void close() {
-    draining = true;
+    readiness.startDraining();
     rpcServer.close();
     context.rpcClient().close();
     context.consensus().close();
@@ -336,21 +335,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public boolean isReady() {
-    return canServe() && !context.consensus().health().getOwnHealth().getWithdrawn();
+    return readiness.isReady();
   }
 
-  private boolean canServe() {
-    if (draining || !catalog.isCurrent()) {
-      return false;
-    }
-    Topology topology = context.topology().get();
-    if (!startedUp && !Placements.listProjectShards(topology).isEmpty()) {
-      startedUp = topology.getShardsList().stream().allMatch(this::hasStartedUp);
-    }
-    // Load balancers must drop a leaving node before its peers start to refuse its calls.
-    return startedUp
-        && Placements.findNode(topology, nodeName()).filter(node -> !node.getLeaving()).isPresent();
-  }
+  
 
   @Override
   public List<String> listRemovedNodes() {
@@ -367,8 +355,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     context.listeners().addRecordListener(listener);
   }
 
-  @Override
-  public void addLeadershipListener(LeadershipListener listener) {
+  @Override public void addCatalogListener(Runnable listener) { context.listeners().addCatalogListener(listener); }
+
+@Override public void addLeadershipListener(LeadershipListener listener) {
     context.listeners().addLeadershipListener(listener);
   }
 
@@ -387,19 +376,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return context.getChannel(nodeName, purpose);
   }
 
-  private boolean hasStartedUp(ShardPlacement placement) {
-    Shard shard = shards.get(placement.getId());
-    if (startupDeadline.isExpired() && shard.client().isInOutage()) {
-      return true;
-    }
-    return !placement.getCreating()
-        && (placement.getTargetMembersCount() > 0
-            || !placement.getMembersList().contains(nodeName())
-            || shard.isServing());
-  }
+  
 
-  private void drainIfCorrupt() {
-    if (context.store().isDatabaseCorrupt() && !draining) {
+  private PeriodicTask createCatalogWorker(String name, Duration interval, PeriodicTask.WorkerStep step) {
+ PeriodicTask worker = context.scheduler().createWorker(name, interval, step); addCatalogListener(worker::signal); return worker; }
+
+private void drainIfCorrupt() {
+    if (context.store().isDatabaseCorrupt() && !readiness.isDraining()) {
       logger.error("The database is corrupt. Restart this node to refill it from the others");
       drain();
     }

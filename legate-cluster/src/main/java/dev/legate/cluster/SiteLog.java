@@ -88,4 +88,7 @@ public interface SiteLog {
   <T> T queryAllShards(Supplier<T> query);
 
   void addRecordListener(RecordListener listener);
+
+/** Runs {@code listener} after each change of this node's catalog, site-local rows included, and when this node gains or loses its leadership. It must neither block nor throw. */
+void addCatalogListener(Runnable listener);
 }

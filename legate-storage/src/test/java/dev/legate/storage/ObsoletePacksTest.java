@@ -56,9 +56,7 @@ class ObsoletePacksTest extends StoreFixture {
   void deletesThePacksThatASnapshotReplaced() throws IOException {
     ObjectId tip = commitLargeFile(1);
     node.push(history, "main", tip);
-    node.repackFully();
-
-    try (var follower = new TestNode(directory.resolve("follower"))) {
+    node.repackFully(); node.acknowledgeAll(); try (var follower = new TestNode(directory.resolve("follower"))) {
       follower.push(history, "main", tip);
 
       follower.shard.importSnapshot(new ByteArrayInputStream(SnapshotTest.export(node)));

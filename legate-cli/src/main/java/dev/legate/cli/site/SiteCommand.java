@@ -153,7 +153,7 @@ public final class SiteCommand {
     RestClient client = options.createClient();
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     ArrayNode problems = report.putArray("problems");
-    Multiset<String> verdicts = HashMultiset.create();
+    Multiset<String> comparisons = HashMultiset.create();
     for (JsonNode peer : client.get(STATUS_PATH).path("peers")) {
       String site = peer.path("site").asText();
       String path = SITES_PATH + "/" + encode(site) + "/verify";
@@ -163,18 +163,18 @@ public final class SiteCommand {
               client.post(
                   path + "?after=" + page.path(page.size() - 1).path("id").asLong(), null)) {
         for (JsonNode project : page) {
-          String verdict = project.path("result").asText();
-          verdicts.add(verdict);
-          if (!verdict.equals("equal") && !verdict.equals("in_transit")) {
+          String comparison = project.path("result").asText();
+          comparisons.add(comparison);
+          if (!comparison.equals("equal") && !comparison.equals("in_transit")) {
             problems.add(((ObjectNode) project).put("peer", site));
           }
         }
       }
     }
     options.printResult(
-        report.put("equal", verdicts.count("equal")).put("inTransit", verdicts.count("in_transit")),
+        report.put("equal", comparisons.count("equal")).put("inTransit", comparisons.count("in_transit")),
         "%d equal, %d not compared because records are in transit, %d different, stopped or stalled."
-            .formatted(verdicts.count("equal"), verdicts.count("in_transit"), problems.size()));
+            .formatted(comparisons.count("equal"), comparisons.count("in_transit"), problems.size()));
     if (!problems.isEmpty() && !options.isJson()) {
       options.printTable(
           problems,

@@ -28,7 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class FileReplicator {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  // Nodes send signs of life even while their disks hang, so the size bounds the wait.
+  // Nodes send keepalives even while their disks hang, so the size bounds the wait.
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   private static final int MAX_PULL_ATTEMPTS = 3;

@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.cluster.SiteCluster;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.legate.cluster.LeadershipListener;
 import dev.legate.cluster.RecordListener;
@@ -16,7 +17,8 @@ public final class Listeners {
 
   private final List<RecordListener> recordListeners = new CopyOnWriteArrayList<>();
   private final List<LeadershipListener> leadershipListeners = new CopyOnWriteArrayList<>();
-  private final Executor leadershipExecutor =
+  private final List<Runnable> catalogListeners = new CopyOnWriteArrayList<>();
+private final Executor leadershipExecutor =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
 
   public void addRecordListener(RecordListener listener) {
@@ -27,7 +29,11 @@ public final class Listeners {
     leadershipListeners.add(listener);
   }
 
-  void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
+  public void addCatalogListener(Runnable listener) { catalogListeners.add(listener); }
+
+void notifyShardChange(int shardId) { if (shardId == SiteCluster.METADATA_SHARD_ID) { catalogListeners.forEach(Runnable::run); } }
+
+void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
     for (RecordListener listener : recordListeners) {
       try {
         listener.onRecordsApplied(shardId, projectId, records);
@@ -37,7 +43,7 @@ public final class Listeners {
     }
   }
 
-  void notifyLeadership(int shardId, boolean leader) {
+  void notifyLeadership(int shardId, boolean leader) { notifyShardChange(shardId);
     for (LeadershipListener listener : leadershipListeners) {
       leadershipExecutor.execute(() -> listener.onLeadershipChanged(shardId, leader));
     }

@@ -60,7 +60,8 @@ public final class ShardApplier implements LogApplier {
   private final ShardStateMachine stateMachine;
   private final FileProvider files;
   private final RecordListener listener;
-  private final Runnable defectListener;
+  private final Runnable positionListener;
+private final Runnable defectListener;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition advanced = lock.newCondition();
   private final AtomicLong appliedBytes = new AtomicLong();
@@ -73,12 +74,12 @@ public final class ShardApplier implements LogApplier {
       ShardStore store,
       FileProvider files,
       RecordListener listener,
-      Runnable defectListener) {
+      Runnable positionListener, Runnable defectListener) {
     this.shardId = shardId;
     this.store = store;
     this.files = files;
     this.listener = listener;
-    this.defectListener = defectListener;
+    this.positionListener = positionListener; this.defectListener = defectListener;
     stateMachine = new ShardStateMachine(site, shardId);
     applied = store.getAppliedPosition();
     exclusion = readExclusion(store);
@@ -221,9 +222,6 @@ public final class ShardApplier implements LogApplier {
     lock.lock();
     try {
       applied = position;
-      advanced.signalAll();
-    } finally {
-      lock.unlock();
-    }
+      advanced.signalAll(); } finally { lock.unlock(); } positionListener.run();
   }
 }

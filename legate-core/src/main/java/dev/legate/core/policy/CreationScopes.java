@@ -17,9 +17,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** Remembers which sites create branches under each prefix of one project. */
+/** Tracks which sites create branches under each prefix of one project. */
 public final class CreationScopes {
-  private static final int REMEMBERED_CREATION_COUNT = 16;
+  private static final int RECENT_CREATION_COUNT = 16;
   private static final int MINIMUM_CREATION_COUNT = 3;
   private static final int MAX_PREFIX_COUNT = 128;
 
@@ -109,7 +109,7 @@ public final class CreationScopes {
   private void addCreator(String scope, String site) {
     List<String> creators = creatorsByScope.getOrDefault(scope, new ArrayList<>());
     creators.add(site);
-    if (creators.size() > REMEMBERED_CREATION_COUNT) {
+    if (creators.size() > RECENT_CREATION_COUNT) {
       creators.removeFirst();
     }
     creatorsByScope.putLast(scope, creators);

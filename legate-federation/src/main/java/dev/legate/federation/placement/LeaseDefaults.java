@@ -1,5 +1,6 @@
 package dev.legate.federation.placement;
 
+import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -62,7 +63,7 @@ public final class LeaseDefaults {
 
   private final LocalSite site;
   private final SiteLog cluster;
-  private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final Links links;
   private final SiteCalls calls;
   private final CommandRouter router;
@@ -76,7 +77,7 @@ public final class LeaseDefaults {
       CommandRouter router) {
     this.site = site;
     this.cluster = cluster;
-    this.scheduler = scheduler;
+    this.worker = scheduler.createWorker("apply-lease-defaults", APPLY_INTERVAL, this::applyDefaults);
     this.links = links;
     this.calls = calls;
     this.router = router;
@@ -85,7 +86,7 @@ public final class LeaseDefaults {
   }
 
   public void start() {
-    scheduler.repeat("apply-lease-defaults", APPLY_INTERVAL, this::applyDefaults);
+    cluster.addCatalogListener(worker::signal); worker.start();
   }
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
@@ -129,16 +130,12 @@ public final class LeaseDefaults {
         .build();
   }
 
-  private void applyDefaults() {
-    if (!site.isCoordinator() || !site.topology().isPrimary()) {
-      return;
-    }
-    for (LeaseDefault leaseDefault : readDefaults(cluster.catalog(), "")) {
-      String owner = leaseDefault.getSite();
-      if (owner.equals(site.name()) || links.getState(owner).connected()) {
-        applyToNextProjects(leaseDefault);
-      }
-    }
+  /** Returns whether projects may remain. */
+private boolean applyDefaults() {
+ if (!site.isCoordinator() || !site.topology().isPrimary()) { return false; }
+ List<LeaseDefault> unfinished = readDefaults(cluster.catalog(), "").stream().filter(stored -> site.catalog().streamProjectsById(stored.getLastProjectId()).findAny().isPresent()).toList();
+ unfinished.stream().filter(leaseDefault -> links.isReachable(leaseDefault.getSite())).forEach(this::applyToNextProjects);
+ return !unfinished.isEmpty();
   }
 
   private void applyToNextProjects(LeaseDefault leaseDefault) {

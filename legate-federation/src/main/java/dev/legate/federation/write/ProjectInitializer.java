@@ -1,5 +1,6 @@
 package dev.legate.federation.write;
 
+import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -39,20 +40,20 @@ public final class ProjectInitializer {
 
   private final LocalSite site;
   private final SiteLog cluster;
-  private final Scheduler scheduler;
+  private final PeriodicTask worker;
   private final SiteCalls calls;
   private final RateLimiter retryLimiter = RateLimiter.create(RETRIES_PER_SECOND);
 
   public ProjectInitializer(LocalSite site, SiteLog cluster, Scheduler scheduler, SiteCalls calls) {
     this.site = site;
     this.cluster = cluster;
-    this.scheduler = scheduler;
+    this.worker = scheduler.createWorker("apply-site-list", SCAN_INTERVAL, this::advanceCursor);
     this.calls = calls;
     calls.register(INITIALIZE, (_, projectId, _) -> initializeAtPrimary(projectId));
   }
 
   public void start() {
-    scheduler.repeat("apply-list-of-sites", SCAN_INTERVAL, this::advanceCursor);
+    cluster.addCatalogListener(worker::signal); worker.start();
   }
 
   public void initializeProject(long projectId) {
@@ -83,10 +84,8 @@ public final class ProjectInitializer {
     return Empty.getDefaultInstance();
   }
 
-  private void advanceCursor() {
-    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
-      return;
-    }
+  /** Returns whether projects may remain. */
+private boolean advanceCursor() { if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) { return false; }
     if (!cluster.catalog().exists()) {
       initializeAtPrimary(CATALOG_ID);
     }
@@ -109,15 +108,13 @@ public final class ProjectInitializer {
               .toList();
       next.clearFailedProjectIds()
           .addAllFailedProjectIds(Iterables.skip(failedIds, PROJECTS_PER_BATCH));
-    } else {
-      return;
-    }
+    } else { return !failedIds.isEmpty(); }
     List<Command> commands =
         projects.stream()
             .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
-    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build()));
+    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build())); return true;
   }
 
   private JoinSites createJoinSites(Topology topology) {

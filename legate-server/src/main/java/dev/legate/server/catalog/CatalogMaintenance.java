@@ -59,11 +59,11 @@ final class CatalogMaintenance implements AutoCloseable {
     this.closer = closer;
     this.config = config;
     this.clock = clock;
-    this.task = scheduler.createTask("catalog-maintenance", INTERVAL, this::runOnce);
+    this.task = scheduler.createWorker("catalog-maintenance", INTERVAL, this::runOnce);
   }
 
   void start() {
-    task.start();
+    cluster.addCatalogListener(task::signal); task.start();
   }
 
   @Override
@@ -71,10 +71,8 @@ final class CatalogMaintenance implements AutoCloseable {
     task.close();
   }
 
-  private void runOnce() throws IOException {
-    if (!cluster.isReady() || !cluster.catalog().exists()) {
-      return;
-    }
+  /** Returns whether this node is not ready yet, or a closing is pending. */
+private boolean runOnce() throws IOException { if (!cluster.isReady() || !cluster.catalog().exists()) { return true; }
     if (!hasFirstAdmin && federation.isPrimary() && config.firstAdmin() != null) {
       if (catalog.view().isEmpty()) {
         createFirstAdmin(config.firstAdmin());
@@ -87,8 +85,7 @@ final class CatalogMaintenance implements AutoCloseable {
     if (nextPurge.isExpired()) {
       nextPurge =
           Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));
-      catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
-    }
+      catalog.view().streamDeletedProjects().forEach(this::purgeIfDue); } return isCoordinator() && !catalog.view().listClosingProjects().isEmpty();
   }
 
   private boolean isCoordinator() {

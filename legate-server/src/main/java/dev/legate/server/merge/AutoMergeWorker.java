@@ -1,5 +1,7 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ShardHandle;
@@ -42,8 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Carries out this site's requests to merge when ready, in the shards that this node leads.
  *
- * <p>Readiness depends on records, permissions and the link, so the worker polls the index of
- * projects with a request, and skips a project while none of the three has changed.
+ * <p>Readiness depends on records, permissions and the link, so the worker polls the projects that have a request, and skips a project while none of the three has changed.
  */
 public final class AutoMergeWorker implements AutoCloseable {
 
@@ -69,6 +70,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final Scheduler scheduler;
+private final PeriodicTask worker;
 
   public AutoMergeWorker(
       SiteCluster cluster,
@@ -88,13 +90,15 @@ public final class AutoMergeWorker implements AutoCloseable {
     this.store = store;
     this.checker = checker;
     this.merges = merges;
-    this.scheduler = scheduler.openScope();
+    this.scheduler = scheduler.openScope(); this.worker = this.scheduler.createWorker("auto-merge", POLL_INTERVAL, this::pollShards);
     this.job = admission.newJob("merge when ready", Double.MAX_VALUE);
     this.isolator = new FailureIsolator("auto_merge", meters);
   }
 
   public void start() {
-    scheduler.repeat("auto-merge-poller", POLL_INTERVAL, this::pollShards);
+    cluster.addLeadershipListener((_, _) -> worker.signal());
+cluster.addRecordListener((_, _, records) -> { if (records.stream().anyMatch(AutoMergeWorker::hasRequest)) { worker.signal(); } });
+worker.start();
   }
 
   @Override
@@ -102,7 +106,10 @@ public final class AutoMergeWorker implements AutoCloseable {
     scheduler.close();
   }
 
-  private void pollShards() {
+  private static boolean hasRequest(LoggedRecord logged) { return logged.record().getChangesList().stream().anyMatch(change -> change.getReview().hasAutoMerge()); }
+
+/** Returns whether any project has a request. */
+private boolean pollShards() {
     Map<Long, Long> logPositions = new LinkedHashMap<>();
     for (ShardLocation location : cluster.listShards()) {
       if (cluster.isLeader(location.shardId())) {
@@ -117,7 +124,7 @@ public final class AutoMergeWorker implements AutoCloseable {
     // In a fixed order, projects that are always retried would take every slot.
     List<Long> projectIds = new ArrayList<>(logPositions.keySet());
     Collections.shuffle(projectIds);
-    projectIds.forEach(id -> scheduleProject(id, logPositions.getOrDefault(id, 0L)));
+    projectIds.forEach(id -> scheduleProject(id, logPositions.getOrDefault(id, 0L))); return !projectIds.isEmpty();
   }
 
   private void scheduleProject(long projectId, long logPosition) {

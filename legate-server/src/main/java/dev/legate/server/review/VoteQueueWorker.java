@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import java.util.List;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
@@ -20,7 +21,7 @@ public final class VoteQueueWorker implements AutoCloseable {
   private final Federation federation;
   private final VoteQueue queue;
   private final FailureIsolator isolator;
-  private final PeriodicTask poller;
+  private final PeriodicTask worker;
 
   public VoteQueueWorker(
       SiteCluster cluster,
@@ -31,28 +32,27 @@ public final class VoteQueueWorker implements AutoCloseable {
     this.cluster = cluster;
     this.federation = federation;
     this.queue = queue;
-    this.poller = scheduler.createTask("vote-queue", Duration.ofSeconds(1), this::sendVotes);
+    this.worker = scheduler.createWorker("vote-queue", Duration.ofSeconds(1), this::sendVotes);
     this.isolator = new FailureIsolator("vote_queue", meters);
   }
 
   public void start() {
-    poller.start();
+    cluster.addCatalogListener(worker::signal); worker.start();
   }
 
   @Override
   public void close() {
-    poller.close();
+    worker.close();
   }
 
-  private void sendVotes() {
+  /** Returns whether the queue had any vote. */
+private boolean sendVotes() { List<VoteQueue.QueuedVote> votes = queue.listAllVotes();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(MAX_CONCURRENT_VOTE_COUNT, Thread.ofVirtual().factory())) {
-      for (VoteQueue.QueuedVote vote : queue.listAllVotes()) {
+      for (VoteQueue.QueuedVote vote : votes) {
         String item =
             "a vote on review %d in project %d".formatted(vote.number(), vote.projectId());
-        executor.execute(() -> isolator.runTask(item, () -> sendIfDue(vote)));
-      }
-    }
+        executor.execute(() -> isolator.runTask(item, () -> sendIfDue(vote))); } } return !votes.isEmpty();
   }
 
   private void sendIfDue(VoteQueue.QueuedVote vote) {
