@@ -1,13 +1,10 @@
 package dev.legate.cluster;
 
-import dev.legate.cluster.shard.PackCollector;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
-import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.rpc.RpcChannel;
@@ -17,6 +14,7 @@ import dev.legate.cluster.shard.CatalogCopy;
 import dev.legate.cluster.shard.Listeners;
 import dev.legate.cluster.shard.LoadReporter;
 import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.PackCollector;
 import dev.legate.cluster.shard.PeerRepairSource;
 import dev.legate.cluster.shard.PlacementReconciler;
 import dev.legate.cluster.shard.ProjectMover;
@@ -28,7 +26,6 @@ import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.shard.TransferService;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.topology.LoadCollector;
-import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.ProjectDirectory;
 import dev.legate.cluster.topology.ProjectMoves;
 import dev.legate.cluster.topology.ShardPreassigner;
@@ -56,8 +53,6 @@ import org.slf4j.LoggerFactory;
 public final class ClusterNode implements SiteCluster, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ClusterNode.class);
 
-  
-
   private final NodeContext context;
   private final RpcServer rpcServer;
   private final ShardRegistry shards;
@@ -72,8 +67,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final List<PeriodicTask> tasks;
   private final NodeReadiness readiness;
   private volatile BooleanSupplier serverStarted = () -> true;
-  
-  
 
   private ClusterNode(
       NodeContext context, ProjectView localCatalog, Optional<Topology> foundingTopology)
@@ -90,7 +83,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     dataLossMarker = new DataLossMarker(settings.dataDirectory());
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
-    readiness = new NodeReadiness(context, shards, catalog); ProjectDirectory projectDirectory =
+    readiness = new NodeReadiness(context, shards, catalog);
+    ProjectDirectory projectDirectory =
         new ProjectDirectory(this, localCatalog, context.topology());
     router = new ProjectRouter(context, shards, projectDirectory, catalog);
     moves = new ProjectMoves(this, projectDirectory);
@@ -115,17 +109,24 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             foundingTopology);
     RetentionEnforcer retention = new RetentionEnforcer(this, context.config(), context.meters());
     PackCollector packCollector = new PackCollector(context, shards);
-Scheduler scheduler = context.scheduler();
+    Scheduler scheduler = context.scheduler();
     tasks =
         List.of(
             scheduler.createTask(
                 "catalog-refresh",
                 context.config().maxCatalogStaleness().dividedBy(10),
                 catalog::sync),
-            createCatalogWorker("replica-placement",
+            createCatalogWorker(
+                "replica-placement",
                 Duration.ofMillis(100),
                 () -> shards.reconcile(runningRequests)),
-            createCatalogWorker("topology-controller", Duration.ofMillis(200), () -> { controller.advance(); return isLeader(METADATA_SHARD_ID); }),
+            createCatalogWorker(
+                "topology-controller",
+                Duration.ofMillis(200),
+                () -> {
+                  controller.advance();
+                  return isLeader(METADATA_SHARD_ID);
+                }),
             scheduler.createTask(
                 "shard-preassignment",
                 ShardPreassigner.INTERVAL,
@@ -140,14 +141,24 @@ Scheduler scheduler = context.scheduler();
                     loadCollector.clearLoads();
                   }
                 }),
-            createCatalogWorker("project-moves", Duration.ofMillis(100), () -> { context.topology().reload(); mover.advanceMove(); return context.topology().get().hasMove(); }),
+            createCatalogWorker(
+                "project-moves",
+                Duration.ofMillis(100),
+                () -> {
+                  context.topology().reload();
+                  mover.advanceMove();
+                  return context.topology().get().hasMove();
+                }),
             scheduler.createTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
-            scheduler.createTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership),
+            scheduler.createTask(
+                "leadership-placement", Duration.ofMillis(250), this::advanceLeadership),
             scheduler.createTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
             scheduler.createTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
             scheduler.createTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
-            scheduler.createTask("pack-collection", packCollector.getInterval(), packCollector::collectPacks),
-scheduler.createTask("request-expiry", Duration.ofSeconds(30), retention::expireRequests),
+            scheduler.createTask(
+                "pack-collection", packCollector.getInterval(), packCollector::collectPacks),
+            scheduler.createTask(
+                "request-expiry", Duration.ofSeconds(30), retention::expireRequests),
             scheduler.createTask("record-trimming", retention.getInterval(), retention::trimLogs),
             scheduler.createTask(
                 "object-pruning", retention.getInterval(), retention::pruneObjects));
@@ -338,8 +349,6 @@ scheduler.createTask("request-expiry", Duration.ofSeconds(30), retention::expire
     return readiness.isReady();
   }
 
-  
-
   @Override
   public List<String> listRemovedNodes() {
     return context.topology().get().getRemovedNodesList();
@@ -355,9 +364,13 @@ scheduler.createTask("request-expiry", Duration.ofSeconds(30), retention::expire
     context.listeners().addRecordListener(listener);
   }
 
-  @Override public void addCatalogListener(Runnable listener) { context.listeners().addCatalogListener(listener); }
+  @Override
+  public void addCatalogListener(Runnable listener) {
+    context.listeners().addCatalogListener(listener);
+  }
 
-@Override public void addLeadershipListener(LeadershipListener listener) {
+  @Override
+  public void addLeadershipListener(LeadershipListener listener) {
     context.listeners().addLeadershipListener(listener);
   }
 
@@ -376,12 +389,14 @@ scheduler.createTask("request-expiry", Duration.ofSeconds(30), retention::expire
     return context.getChannel(nodeName, purpose);
   }
 
-  
+  private PeriodicTask createCatalogWorker(
+      String name, Duration interval, PeriodicTask.WorkerStep step) {
+    PeriodicTask worker = context.scheduler().createWorker(name, interval, step);
+    addCatalogListener(worker::signal);
+    return worker;
+  }
 
-  private PeriodicTask createCatalogWorker(String name, Duration interval, PeriodicTask.WorkerStep step) {
- PeriodicTask worker = context.scheduler().createWorker(name, interval, step); addCatalogListener(worker::signal); return worker; }
-
-private void drainIfCorrupt() {
+  private void drainIfCorrupt() {
     if (context.store().isDatabaseCorrupt() && !readiness.isDraining()) {
       logger.error("The database is corrupt. Restart this node to refill it from the others");
       drain();

@@ -89,6 +89,9 @@ public interface SiteLog {
 
   void addRecordListener(RecordListener listener);
 
-/** Runs {@code listener} after each change of this node's catalog, site-local rows included, and when this node gains or loses its leadership. It must neither block nor throw. */
-void addCatalogListener(Runnable listener);
+  /**
+   * Runs {@code listener} after each change of this node's catalog, site-local rows included, and
+   * when this node gains or loses its leadership. It must neither block nor throw.
+   */
+  void addCatalogListener(Runnable listener);
 }

@@ -56,7 +56,9 @@ class ObsoletePacksTest extends StoreFixture {
   void deletesThePacksThatASnapshotReplaced() throws IOException {
     ObjectId tip = commitLargeFile(1);
     node.push(history, "main", tip);
-    node.repackFully(); node.acknowledgeAll(); try (var follower = new TestNode(directory.resolve("follower"))) {
+    node.repackFully();
+    node.acknowledgeAll();
+    try (var follower = new TestNode(directory.resolve("follower"))) {
       follower.push(history, "main", tip);
 
       follower.shard.importSnapshot(new ByteArrayInputStream(SnapshotTest.export(node)));
@@ -83,7 +85,8 @@ class ObsoletePacksTest extends StoreFixture {
         peer.objects.files().receive(pack, 0, content);
       }
       peer.updateBranch("main", tip.name(), closure);
-      node.acknowledgeAll(); Closures.discardPayload(node.objects, closure);
+      node.acknowledgeAll();
+      Closures.discardPayload(node.objects, closure);
       node.shard.obsoletePacks().deleteUnusedSince(Instant.MAX);
 
       peer.verifyClone(tip);

@@ -172,9 +172,12 @@ public final class SiteCommand {
       }
     }
     options.printResult(
-        report.put("equal", comparisons.count("equal")).put("inTransit", comparisons.count("in_transit")),
+        report
+            .put("equal", comparisons.count("equal"))
+            .put("inTransit", comparisons.count("in_transit")),
         "%d equal, %d not compared because records are in transit, %d different, stopped or stalled."
-            .formatted(comparisons.count("equal"), comparisons.count("in_transit"), problems.size()));
+            .formatted(
+                comparisons.count("equal"), comparisons.count("in_transit"), problems.size()));
     if (!problems.isEmpty() && !options.isJson()) {
       options.printTable(
           problems,

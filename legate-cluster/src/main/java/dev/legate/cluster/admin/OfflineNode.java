@@ -51,7 +51,8 @@ final class OfflineNode {
             throw new NoSuchFileException(file.getSha256());
           }
         };
-    return new ShardApplier(settings.site(), shardId, shard, localFiles, (_, _, _) -> {}, () -> {}, () -> {});
+    return new ShardApplier(
+        settings.site(), shardId, shard, localFiles, (_, _, _) -> {}, () -> {}, () -> {});
   }
 
   /**

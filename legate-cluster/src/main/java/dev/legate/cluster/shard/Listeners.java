@@ -1,9 +1,9 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.cluster.SiteCluster;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.legate.cluster.LeadershipListener;
 import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.stream.LoggedRecord;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,7 +18,7 @@ public final class Listeners {
   private final List<RecordListener> recordListeners = new CopyOnWriteArrayList<>();
   private final List<LeadershipListener> leadershipListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> catalogListeners = new CopyOnWriteArrayList<>();
-private final Executor leadershipExecutor =
+  private final Executor leadershipExecutor =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
 
   public void addRecordListener(RecordListener listener) {
@@ -29,11 +29,17 @@ private final Executor leadershipExecutor =
     leadershipListeners.add(listener);
   }
 
-  public void addCatalogListener(Runnable listener) { catalogListeners.add(listener); }
+  public void addCatalogListener(Runnable listener) {
+    catalogListeners.add(listener);
+  }
 
-void notifyShardChange(int shardId) { if (shardId == SiteCluster.METADATA_SHARD_ID) { catalogListeners.forEach(Runnable::run); } }
+  void notifyShardChange(int shardId) {
+    if (shardId == SiteCluster.METADATA_SHARD_ID) {
+      catalogListeners.forEach(Runnable::run);
+    }
+  }
 
-void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
+  void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
     for (RecordListener listener : recordListeners) {
       try {
         listener.onRecordsApplied(shardId, projectId, records);
@@ -43,7 +49,8 @@ void notifyRecords(int shardId, long projectId, List<LoggedRecord> records) {
     }
   }
 
-  void notifyLeadership(int shardId, boolean leader) { notifyShardChange(shardId);
+  void notifyLeadership(int shardId, boolean leader) {
+    notifyShardChange(shardId);
     for (LeadershipListener listener : leadershipListeners) {
       leadershipExecutor.execute(() -> listener.onLeadershipChanged(shardId, leader));
     }

@@ -71,7 +71,8 @@ final class Replica implements AutoCloseable {
             shardId,
             store,
             downloads::ensurePresent,
-            context.listeners()::notifyRecords, () -> context.listeners().notifyShardChange(shardId),
+            context.listeners()::notifyRecords,
+            () -> context.listeners().notifyShardChange(shardId),
             context.meters().counter("legate.cluster.internal.errors")::increment);
     holds = new RetentionHolds(context, store);
     store.retainFilesFrom(holds::getFileIndex);

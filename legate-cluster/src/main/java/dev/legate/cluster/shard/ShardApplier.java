@@ -61,7 +61,7 @@ public final class ShardApplier implements LogApplier {
   private final FileProvider files;
   private final RecordListener listener;
   private final Runnable positionListener;
-private final Runnable defectListener;
+  private final Runnable defectListener;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition advanced = lock.newCondition();
   private final AtomicLong appliedBytes = new AtomicLong();
@@ -74,12 +74,14 @@ private final Runnable defectListener;
       ShardStore store,
       FileProvider files,
       RecordListener listener,
-      Runnable positionListener, Runnable defectListener) {
+      Runnable positionListener,
+      Runnable defectListener) {
     this.shardId = shardId;
     this.store = store;
     this.files = files;
     this.listener = listener;
-    this.positionListener = positionListener; this.defectListener = defectListener;
+    this.positionListener = positionListener;
+    this.defectListener = defectListener;
     stateMachine = new ShardStateMachine(site, shardId);
     applied = store.getAppliedPosition();
     exclusion = readExclusion(store);
@@ -222,6 +224,10 @@ private final Runnable defectListener;
     lock.lock();
     try {
       applied = position;
-      advanced.signalAll(); } finally { lock.unlock(); } positionListener.run();
+      advanced.signalAll();
+    } finally {
+      lock.unlock();
+    }
+    positionListener.run();
   }
 }

@@ -93,8 +93,11 @@ public final class ShardRegistry implements AutoCloseable {
         .toList();
   }
 
-  /** Brings the set of local replicas in line with the topology. Returns whether a deletion is pending. */
-public boolean reconcile(RunningRequests requests) throws IOException {
+  /**
+   * Brings the set of local replicas in line with the topology. Returns whether a deletion is
+   * pending.
+   */
+  public boolean reconcile(RunningRequests requests) throws IOException {
     context.topology().reload();
     for (Shard shard : Iterables.skip(list(), 1)) {
       // An unused replica is deleted at once, because its node may be short of space.
@@ -107,7 +110,11 @@ public boolean reconcile(RunningRequests requests) throws IOException {
         context.topology().reload();
         ShardPlacement placement = context.topology().getPlacement(shard.id());
         if (needsChange(shard, placement)) {
-          applyPlacement(shard, placement); } } } return !scheduledDeletions.isEmpty();
+          applyPlacement(shard, placement);
+        }
+      }
+    }
+    return !scheduledDeletions.isEmpty();
   }
 
   /** Tells the other nodes what the local replicas need, and purges what no node needs here. */

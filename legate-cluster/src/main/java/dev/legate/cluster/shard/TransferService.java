@@ -47,9 +47,7 @@ public final class TransferService {
           DownloadRequest.getDefaultInstance(),
           BytesValue.getDefaultInstance());
 
-  /**
-   * Makes the callee fetch a file. It sends keepalives, and completes once the file is durable.
-   */
+  /** Makes the callee fetch a file. It sends keepalives, and completes once the file is durable. */
   static final RpcMethod<DownloadRequest, Empty> PULL_FILE =
       RpcMethod.streaming(
           "legate.Cluster/PullFile",

@@ -1,6 +1,5 @@
 package dev.legate.core.routing;
 
-import dev.legate.core.request.RepeatableIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
@@ -10,6 +9,8 @@ import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Refusal.Detail;
+import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.request.RequestTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Forwards a push from the replica, over a link whose faults each test lists. */
 class RoutingTest extends TwoSiteFixture {
-  private final Command push = bangalore.buildPush("main", 2).setRequestId(RepeatableIds.deriveId("push")).build();
+  private final Command push =
+      bangalore.buildPush("main", 2).setRequestId(RepeatableIds.deriveId("push")).build();
   private final Queue<Function<Command.Builder, CommandResult>> faultySends = new ArrayDeque<>();
   private final List<Command.Builder> sentCommands = new ArrayList<>();
   private final List<Class<?>> actions = new ArrayList<>();
@@ -32,7 +34,10 @@ class RoutingTest extends TwoSiteFixture {
 
   @Test
   void resendAfterLostReplyReturnsTheFirstResult() {
-    faultySends.add(command -> { frankfurt.accept(command); return refuse(Code.UNAVAILABLE, Detail.REPLY_LOST); });
+    faultySends.add(command -> {
+      frankfurt.accept(command);
+      return refuse(Code.UNAVAILABLE, Detail.REPLY_LOST);
+    });
 
     assertThat(getAnswer().hasRefusal()).isFalse();
     assertThat(bangalore.view().refs().listHistory("refs/heads/main", 1, 10)).hasSize(2);
@@ -66,7 +71,9 @@ class RoutingTest extends TwoSiteFixture {
     frankfurt.expectRefusal(sentCommands.getFirst(), Code.ATTEMPT_CANCELED);
   }
 
-  private CommandResult getAnswer() { return ((RoutingStep.Answer) runRouting()).result(); }
+  private CommandResult getAnswer() {
+    return ((RoutingStep.Answer) runRouting()).result();
+  }
 
   private RoutingStep runRouting() {
     RoutingStep step = new Routing(new ReplicaEnvironment(), push).executeCommand();
@@ -83,32 +90,52 @@ class RoutingTest extends TwoSiteFixture {
     return switch (action) {
       case RoutingStep.Submit submit -> bangalore.apply(submit.command().toBuilder());
       case RoutingStep.Send send -> {
-        Command.Builder command = push.toBuilder().setAttemptId(send.attempt().getId()).setForwarding(Forwarding.newBuilder().setSite("bangalore"));
+        Command.Builder command =
+            push.toBuilder()
+                .setAttemptId(send.attempt().getId())
+                .setForwarding(Forwarding.newBuilder().setSite("bangalore"));
         sentCommands.add(command);
-        yield faultySends.isEmpty() ? frankfurt.apply(command) : faultySends.remove().apply(command);
+        yield faultySends.isEmpty()
+            ? frankfurt.apply(command)
+            : faultySends.remove().apply(command);
       }
       case RoutingStep.Cancel cancel -> {
         Command.Builder command = Command.newBuilder().setAttemptId(cancel.attemptId());
         command.getRequestStepBuilder().setCloseWithReason("canceled");
         yield frankfurt.apply(command);
       }
+      case RoutingStep.ReadProgress _ -> RequestTable.getProgress(bangalore.view(), push);
       default -> throw new AssertionError("Unexpected action: " + action);
     };
   }
 
   private static CommandResult refuse(Code code, Detail detail) {
-    return CommandResult.newBuilder().setRefusal(Refusal.newBuilder().setCode(code).setDetail(detail)).build();
+    return CommandResult.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setDetail(detail))
+        .build();
   }
 
   private static final class ReplicaEnvironment implements Routing.Environment {
     private int attemptCount;
 
-    @Override public String getSite() { return "bangalore"; }
+    @Override
+    public String getSite() {
+      return "bangalore";
+    }
 
-    @Override public String getPrimary() { return "frankfurt"; }
+    @Override
+    public String getPrimary() {
+      return "frankfurt";
+    }
 
-    @Override public String createAttemptId() { return "attempt-" + attemptCount++; }
+    @Override
+    public String createAttemptId() {
+      return "attempt-" + attemptCount++;
+    }
 
-    @Override public List<String> listUnreachablePeers() { return List.of(); }
+    @Override
+    public List<String> listUnreachablePeers() {
+      return List.of();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.federation.placement;
 
-import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -30,6 +29,7 @@ import dev.legate.federation.proto.LeaseDefaultList;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +77,8 @@ public final class LeaseDefaults {
       CommandRouter router) {
     this.site = site;
     this.cluster = cluster;
-    this.worker = scheduler.createWorker("apply-lease-defaults", APPLY_INTERVAL, this::applyDefaults);
+    this.worker =
+        scheduler.createWorker("apply-lease-defaults", APPLY_INTERVAL, this::applyDefaults);
     this.links = links;
     this.calls = calls;
     this.router = router;
@@ -86,7 +87,8 @@ public final class LeaseDefaults {
   }
 
   public void start() {
-    cluster.addCatalogListener(worker::signal); worker.start();
+    cluster.addCatalogListener(worker::signal);
+    worker.start();
   }
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
@@ -131,11 +133,19 @@ public final class LeaseDefaults {
   }
 
   /** Returns whether projects may remain. */
-private boolean applyDefaults() {
- if (!site.isCoordinator() || !site.topology().isPrimary()) { return false; }
- List<LeaseDefault> unfinished = readDefaults(cluster.catalog(), "").stream().filter(stored -> site.catalog().streamProjectsById(stored.getLastProjectId()).findAny().isPresent()).toList();
- unfinished.stream().filter(leaseDefault -> links.isReachable(leaseDefault.getSite())).forEach(this::applyToNextProjects);
- return !unfinished.isEmpty();
+  private boolean applyDefaults() {
+    if (!site.isCoordinator() || !site.topology().isPrimary()) {
+      return false;
+    }
+    List<LeaseDefault> unfinished =
+        readDefaults(cluster.catalog(), "").stream()
+            .filter(stored ->
+                site.catalog().streamProjectsById(stored.getLastProjectId()).findAny().isPresent())
+            .toList();
+    unfinished.stream()
+        .filter(leaseDefault -> links.isReachable(leaseDefault.getSite()))
+        .forEach(this::applyToNextProjects);
+    return !unfinished.isEmpty();
   }
 
   private void applyToNextProjects(LeaseDefault leaseDefault) {

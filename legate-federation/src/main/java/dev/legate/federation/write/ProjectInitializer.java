@@ -1,6 +1,5 @@
 package dev.legate.federation.write;
 
-import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -19,6 +18,7 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.MembershipCursor;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +53,8 @@ public final class ProjectInitializer {
   }
 
   public void start() {
-    cluster.addCatalogListener(worker::signal); worker.start();
+    cluster.addCatalogListener(worker::signal);
+    worker.start();
   }
 
   public void initializeProject(long projectId) {
@@ -85,7 +86,10 @@ public final class ProjectInitializer {
   }
 
   /** Returns whether projects may remain. */
-private boolean advanceCursor() { if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) { return false; }
+  private boolean advanceCursor() {
+    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
+      return false;
+    }
     if (!cluster.catalog().exists()) {
       initializeAtPrimary(CATALOG_ID);
     }
@@ -108,13 +112,16 @@ private boolean advanceCursor() { if (!site.isCoordinator() || !site.loadTopolog
               .toList();
       next.clearFailedProjectIds()
           .addAllFailedProjectIds(Iterables.skip(failedIds, PROJECTS_PER_BATCH));
-    } else { return !failedIds.isEmpty(); }
+    } else {
+      return !failedIds.isEmpty();
+    }
     List<Command> commands =
         projects.stream()
             .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
-    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build())); return true;
+    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build()));
+    return true;
   }
 
   private JoinSites createJoinSites(Topology topology) {

@@ -63,7 +63,8 @@ final class CatalogMaintenance implements AutoCloseable {
   }
 
   void start() {
-    cluster.addCatalogListener(task::signal); task.start();
+    cluster.addCatalogListener(task::signal);
+    task.start();
   }
 
   @Override
@@ -72,7 +73,10 @@ final class CatalogMaintenance implements AutoCloseable {
   }
 
   /** Returns whether this node is not ready yet, or a closing is pending. */
-private boolean runOnce() throws IOException { if (!cluster.isReady() || !cluster.catalog().exists()) { return true; }
+  private boolean runOnce() throws IOException {
+    if (!cluster.isReady() || !cluster.catalog().exists()) {
+      return true;
+    }
     if (!hasFirstAdmin && federation.isPrimary() && config.firstAdmin() != null) {
       if (catalog.view().isEmpty()) {
         createFirstAdmin(config.firstAdmin());
@@ -85,7 +89,9 @@ private boolean runOnce() throws IOException { if (!cluster.isReady() || !cluste
     if (nextPurge.isExpired()) {
       nextPurge =
           Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));
-      catalog.view().streamDeletedProjects().forEach(this::purgeIfDue); } return isCoordinator() && !catalog.view().listClosingProjects().isEmpty();
+      catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
+    }
+    return isCoordinator() && !catalog.view().listClosingProjects().isEmpty();
   }
 
   private boolean isCoordinator() {

@@ -103,10 +103,9 @@ public final class DefaultBranches {
 
   /** An established project gets only a conventional name, never someone's next topic branch. */
   private Optional<String> findReplacement(ProjectAccess access, Set<String> createdNames) {
-    try (ProjectHandle project = cluster.readStale(access.projectId())) {
-      if (hasBranch(project.view(), access.project().getDefaultBranch())) {
-        return Optional.empty();
-      }
+    if (cluster.readStale(
+        access.projectId(), view -> hasBranch(view, access.project().getDefaultBranch()))) {
+      return Optional.empty();
     }
     List<String> createdBranches =
         createdNames.stream()

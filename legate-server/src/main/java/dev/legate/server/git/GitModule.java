@@ -37,7 +37,7 @@ public final class GitModule {
             rescueNotices,
             defaultBranches,
             new PushRedirector(cluster, federation, redirectSettings),
-            listings,
+            new PushAdvertiser(cluster, listings),
             admission,
             meters);
     fetches = new FetchService(cluster, federation, listings, responses, admission);

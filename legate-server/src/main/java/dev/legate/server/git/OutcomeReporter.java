@@ -72,7 +72,7 @@ final class OutcomeReporter implements PushOperation.Listener {
 
   @Override
   public void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception) {
-    updates.forEach(update -> report.reject(update.getName(), PushReport.OUTCOME_UNKNOWN));
+    updates.forEach(update -> report.markUnknown(update.getName()));
     report.addParagraph(
         List.of(
             "The push may or may not take effect: " + exception.getMessage(),

@@ -11,6 +11,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ final class PushOperation {
   /** Keeps a command far below the size limit of a log entry, even with the longest ref names. */
   private static final int MAX_UPDATES_PER_COMMAND = 1000;
 
-  /** Bounds the repeats of one command while leases keep moving. */
-  private static final int MAX_ATTEMPTS = 8;
+  /** Bounds how often a push is split while leases keep moving. */
+  private static final int MAX_SPLIT_DEPTH = 8;
 
   /** Receives the final outcome of every update. */
   interface Listener {
@@ -58,11 +59,11 @@ final class PushOperation {
   void submitAll(List<RefUpdate> updates) {
     for (List<RefUpdate> group :
         Lists.partition(updates, atomic ? updates.size() : MAX_UPDATES_PER_COMMAND)) {
-      submit(group, 1);
+      submitCommand(group, 1);
     }
   }
 
-  private void submit(List<RefUpdate> updates, int attempt) {
+  private void submitCommand(List<RefUpdate> updates, int depth) {
     Command command =
         template.toBuilder()
             .setRequestId(template.getRequestId() + "." + commandCount++)
@@ -75,46 +76,43 @@ final class PushOperation {
       listener.onOutcomeUnknown(updates, e);
       return;
     } catch (RefusedException e) {
-      handleRefusal(updates, e.getRefusal(), attempt);
+      handleRefusal(updates, e.getRefusal(), depth);
       return;
     }
     listener.onAccepted(updates, result);
   }
 
-  private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int attempt) {
+  private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int depth) {
     Map<String, Refusal> causesByName =
         refusal.getCausesList().stream()
             .collect(toMap(Refusal::getSubject, cause -> cause, (first, _) -> first));
-    boolean maySplit = attempt < MAX_ATTEMPTS && !atomic;
-    switch (refusal.getCode()) {
-      case MIXED_OWNERS -> {
-        if (maySplit) {
-          submitByOwner(updates, causesByName, attempt + 1);
-        } else {
-          refuseAll(updates, refusal);
-        }
+    boolean maySplit = depth < MAX_SPLIT_DEPTH && !atomic;
+    if (refusal.getCode() == Refusal.Code.MIXED_OWNERS) {
+      if (maySplit) {
+        submitByOwner(updates, causesByName, depth + 1);
+      } else {
+        refuseAll(updates, refusal);
       }
-
-      default -> {
-        List<RefUpdate> remaining =
-            updates.stream().filter(update -> !causesByName.containsKey(update.getName())).toList();
-        for (RefUpdate update : updates) {
-          Refusal cause = causesByName.get(update.getName());
-          if (cause != null) {
-            listener.onRefused(update, cause);
-          }
-        }
-        if (maySplit && !remaining.isEmpty() && remaining.size() < updates.size()) {
-          submit(remaining, attempt + 1);
-        } else {
-          refuseAll(remaining, refusal);
-        }
+      return;
+    }
+    List<RefUpdate> remaining = new ArrayList<>();
+    for (RefUpdate update : updates) {
+      Refusal cause = causesByName.get(update.getName());
+      if (cause == null) {
+        remaining.add(update);
+      } else {
+        listener.onRefused(update, cause);
       }
+    }
+    if (maySplit && !remaining.isEmpty() && remaining.size() < updates.size()) {
+      submitCommand(remaining, depth + 1);
+    } else {
+      refuseAll(remaining, refusal);
     }
   }
 
   private void submitByOwner(
-      List<RefUpdate> updates, Map<String, Refusal> causesByName, int attempt) {
+      List<RefUpdate> updates, Map<String, Refusal> causesByName, int depth) {
     Map<String, List<RefUpdate>> updatesByOwner =
         updates.stream()
             .collect(
@@ -126,7 +124,7 @@ final class PushOperation {
                     LinkedHashMap::new,
                     Collectors.toList()));
     for (List<RefUpdate> group : updatesByOwner.values()) {
-      submit(group, attempt);
+      submitCommand(group, depth);
     }
   }
 

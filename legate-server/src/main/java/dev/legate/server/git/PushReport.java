@@ -19,11 +19,14 @@ import org.eclipse.jgit.transport.SideBandOutputStream;
 
 /** The response to a push: a status for each ref, and the lines that Git prints as "remote:". */
 final class PushReport {
-  static final String OUTCOME_UNKNOWN = "outcome unknown";
+  private static final String OUTCOME_UNKNOWN = "outcome unknown";
+
+  /** Why a ref is not acknowledged. Unless it is {@code refused}, its update may take effect. */
+  private record Rejection(String reason, boolean refused) {}
 
   private final PushRequest request;
 
-  private final Map<String, String> rejectionsByName = new HashMap<>();
+  private final Map<String, Rejection> rejectionsByName = new HashMap<>();
   private final BiMap<String, String> requestedNamesByActualName = HashBiMap.create();
   private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
@@ -44,7 +47,12 @@ final class PushReport {
   }
 
   void reject(String refName, String reason) {
-    rejectionsByName.put(getRequestedName(refName), reason);
+    rejectionsByName.put(getRequestedName(refName), new Rejection(reason, /* refused= */ true));
+  }
+
+  void markUnknown(String refName) {
+    rejectionsByName.put(
+        getRequestedName(refName), new Rejection(OUTCOME_UNKNOWN, /* refused= */ false));
   }
 
   /** Returns false if another ref of the push already resolves to {@code actualName}. */
@@ -61,7 +69,7 @@ final class PushReport {
   }
 
   void rejectAll(String reason) {
-    rejectionsByName.replaceAll((_, _) -> reason);
+    rejectionsByName.replaceAll((_, _) -> new Rejection(reason, /* refused= */ true));
   }
 
   /** Adds lines for the user, unless the report already has them. */
@@ -77,18 +85,21 @@ final class PushReport {
 
   Optional<String> findRefusal() {
     return rejectionsByName.values().stream()
-        .filter(reason -> !reason.equals(OUTCOME_UNKNOWN))
+        .filter(Rejection::refused)
+        .map(Rejection::reason)
         .findFirst();
   }
 
   /** Reports each refusal as an unknown outcome, because it may not hold for a copy of the push. */
   void markRefusalsUnknown() {
-    rejectionsByName.replaceAll((_, reason) ->
-        reason.equals(OUTCOME_UNKNOWN)
-            ? reason
-            : OUTCOME_UNKNOWN
-                + ": another attempt of this push may take effect, but this one failed: "
-                + reason);
+    rejectionsByName.replaceAll((_, rejection) ->
+        rejection.refused()
+            ? new Rejection(
+                OUTCOME_UNKNOWN
+                    + ": another attempt of this push may take effect, but this one failed: "
+                    + rejection.reason(),
+                /* refused= */ false)
+            : rejection);
   }
 
   void writeTo(OutputStream output) throws IOException {
@@ -120,11 +131,13 @@ final class PushReport {
     packets.writeString("unpack ok\n");
     for (RefCommand command : request.commands()) {
       String name = sanitize(command.name());
-      String reason = rejectionsByName.get(command.name());
+      Rejection rejection = rejectionsByName.get(command.name());
       packets.writeString(
-          reason == null ? "ok " + name + "\n" : "ng " + name + " " + sanitize(reason) + "\n");
+          rejection == null
+              ? "ok " + name + "\n"
+              : "ng " + name + " " + sanitize(rejection.reason()) + "\n");
       String actualName = requestedNamesByActualName.inverse().get(command.name());
-      if (reason == null && actualName != null) {
+      if (rejection == null && actualName != null) {
         packets.writeString("option refname " + actualName + "\n");
       }
     }

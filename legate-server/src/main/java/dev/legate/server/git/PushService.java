@@ -1,13 +1,12 @@
 package dev.legate.server.git;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -32,8 +31,6 @@ import org.eclipse.jgit.lib.ObjectReader;
 
 /** Serves {@code git-receive-pack} on any transport, on a node that holds the project. */
 public final class PushService {
-  private static final String CAPABILITIES =
-      "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options ";
 
   /** Git reads the response only after it has sent its whole pack, even a refused one. */
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
@@ -41,26 +38,26 @@ public final class PushService {
   /** A ref update is held as a line, a command, a result and a line of the report. */
   private static final int COMMAND_HEAP_BYTES_PER_BYTE = 10;
 
-  private final SiteCluster cluster;
+  private final SiteLog cluster;
   private final Federation federation;
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
   private final PushRedirector redirector;
-  private final RefListingCache listings;
-  private final FormerTips formerTips = new FormerTips();
+  private final PushAdvertiser advertiser;
+
   private final Admission admission;
   private final Timer acceptedPushes;
   private final Timer rejectedPushes;
 
   PushService(
-      SiteCluster cluster,
+      SiteLog cluster,
       Federation federation,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
       PushRedirector redirector,
-      RefListingCache listings,
+      PushAdvertiser advertiser,
       Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
@@ -69,27 +66,16 @@ public final class PushService {
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
     this.redirector = redirector;
-    this.listings = listings;
+    this.advertiser = advertiser;
     this.admission = admission;
     acceptedPushes = createTimer(meters, "accepted");
     rejectedPushes = createTimer(meters, "rejected");
   }
 
-  /** Writes the refs that a client can push to, which excludes review refs. Does not flush. */
+  /** See {@link PushAdvertiser#writeAdvertisement}. */
   public void advertise(ProjectAccess access, PushClient client, OutputStream output)
       throws IOException {
-    access.require(Permission.WRITE);
-    RefListing listing;
-    List<ObjectId> knownIds;
-    long generation;
-    try (ProjectHandle project = cluster.read(access.projectId())) {
-      generation = project.view().requests().getGeneration(access.principal().id());
-      listing = listings.get(project);
-      knownIds =
-          formerTips.list(project, RefNames.BRANCH_PREFIX + access.project().getDefaultBranch());
-    }
-    listing.writePushAdvertisement(
-        CAPABILITIES + client.encodeGeneration(generation), knownIds, output);
+    advertiser.writeAdvertisement(access, client, output);
   }
 
   /**

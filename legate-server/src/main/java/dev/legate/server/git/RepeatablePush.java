@@ -87,9 +87,8 @@ final class RepeatablePush {
   }
 
   private boolean hasUnansweredAttempt(Command request) {
-    try (ProjectHandle project = cluster.readStale(request.getProjectId())) {
-      return project.view().requests().findUnanswered(request).isPresent();
-    }
+    return cluster.readStale(
+        request.getProjectId(), view -> view.requests().findUnanswered(request).isPresent());
   }
 
   private void reportAppliedParts(Command request) {

@@ -1,7 +1,5 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.stream.LoggedRecord;
-import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ShardHandle;
@@ -24,11 +22,13 @@ import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -44,7 +44,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Carries out this site's requests to merge when ready, in the shards that this node leads.
  *
- * <p>Readiness depends on records, permissions and the link, so the worker polls the projects that have a request, and skips a project while none of the three has changed.
+ * <p>Readiness depends on records, permissions and the link, so the worker polls the projects that
+ * have a request, and skips a project while none of the three has changed.
  */
 public final class AutoMergeWorker implements AutoCloseable {
 
@@ -70,7 +71,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final Scheduler scheduler;
-private final PeriodicTask worker;
+  private final PeriodicTask worker;
 
   public AutoMergeWorker(
       SiteCluster cluster,
@@ -90,15 +91,20 @@ private final PeriodicTask worker;
     this.store = store;
     this.checker = checker;
     this.merges = merges;
-    this.scheduler = scheduler.openScope(); this.worker = this.scheduler.createWorker("auto-merge", POLL_INTERVAL, this::pollShards);
+    this.scheduler = scheduler.openScope();
+    this.worker = this.scheduler.createWorker("auto-merge", POLL_INTERVAL, this::pollShards);
     this.job = admission.newJob("merge when ready", Double.MAX_VALUE);
     this.isolator = new FailureIsolator("auto_merge", meters);
   }
 
   public void start() {
     cluster.addLeadershipListener((_, _) -> worker.signal());
-cluster.addRecordListener((_, _, records) -> { if (records.stream().anyMatch(AutoMergeWorker::hasRequest)) { worker.signal(); } });
-worker.start();
+    cluster.addRecordListener((_, _, records) -> {
+      if (records.stream().anyMatch(AutoMergeWorker::hasRequest)) {
+        worker.signal();
+      }
+    });
+    worker.start();
   }
 
   @Override
@@ -106,10 +112,13 @@ worker.start();
     scheduler.close();
   }
 
-  private static boolean hasRequest(LoggedRecord logged) { return logged.record().getChangesList().stream().anyMatch(change -> change.getReview().hasAutoMerge()); }
+  private static boolean hasRequest(LoggedRecord logged) {
+    return logged.record().getChangesList().stream()
+        .anyMatch(change -> change.getReview().hasAutoMerge());
+  }
 
-/** Returns whether any project has a request. */
-private boolean pollShards() {
+  /** Returns whether any project has a request. */
+  private boolean pollShards() {
     Map<Long, Long> logPositions = new LinkedHashMap<>();
     for (ShardLocation location : cluster.listShards()) {
       if (cluster.isLeader(location.shardId())) {
@@ -124,7 +133,8 @@ private boolean pollShards() {
     // In a fixed order, projects that are always retried would take every slot.
     List<Long> projectIds = new ArrayList<>(logPositions.keySet());
     Collections.shuffle(projectIds);
-    projectIds.forEach(id -> scheduleProject(id, logPositions.getOrDefault(id, 0L))); return !projectIds.isEmpty();
+    projectIds.forEach(id -> scheduleProject(id, logPositions.getOrDefault(id, 0L)));
+    return !projectIds.isEmpty();
   }
 
   private void scheduleProject(long projectId, long logPosition) {

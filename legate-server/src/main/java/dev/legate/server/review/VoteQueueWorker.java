@@ -1,6 +1,5 @@
 package dev.legate.server.review;
 
-import java.util.List;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
@@ -10,6 +9,7 @@ import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -37,7 +37,8 @@ public final class VoteQueueWorker implements AutoCloseable {
   }
 
   public void start() {
-    cluster.addCatalogListener(worker::signal); worker.start();
+    cluster.addCatalogListener(worker::signal);
+    worker.start();
   }
 
   @Override
@@ -46,13 +47,17 @@ public final class VoteQueueWorker implements AutoCloseable {
   }
 
   /** Returns whether the queue had any vote. */
-private boolean sendVotes() { List<VoteQueue.QueuedVote> votes = queue.listAllVotes();
+  private boolean sendVotes() {
+    List<VoteQueue.QueuedVote> votes = queue.listAllVotes();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(MAX_CONCURRENT_VOTE_COUNT, Thread.ofVirtual().factory())) {
       for (VoteQueue.QueuedVote vote : votes) {
         String item =
             "a vote on review %d in project %d".formatted(vote.number(), vote.projectId());
-        executor.execute(() -> isolator.runTask(item, () -> sendIfDue(vote))); } } return !votes.isEmpty();
+        executor.execute(() -> isolator.runTask(item, () -> sendIfDue(vote)));
+      }
+    }
+    return !votes.isEmpty();
   }
 
   private void sendIfDue(VoteQueue.QueuedVote vote) {
