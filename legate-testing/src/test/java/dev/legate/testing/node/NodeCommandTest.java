@@ -25,9 +25,13 @@ class NodeCommandTest {
   @TempDir Path directory;
 
   @Test
-  void addsAndRemovesNodeWithoutFailingPushes() throws Exception {
+  void addsLosesAndRemovesNodeWithoutFailingPushes() throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder().sites("frankfurt").spareNodesPerSite(1).start()) {
+        TestCluster.builder()
+            .sites("frankfurt")
+            .spareNodesPerSite(1)
+            .config("cluster.rebuildDelay", "5s")
+            .start()) {
       TestSite site = cluster.primary();
       TestUser admin = cluster.admin();
       List<TestProject> projects =
@@ -49,13 +53,14 @@ class NodeCommandTest {
                 "--rpc-port=" + address.rpcPort(),
                 "--raft-port=" + address.raftPort())
             .requireSuccess();
-        await()
-            .atMost(TestCluster.TIMEOUT)
-            .until(() ->
-                listNodes(cluster)
-                    .valueStream()
-                    .allMatch(node ->
-                        node.path("shards").size() >= 3 && node.path("moving_shards").isEmpty()));
+        awaitShardsOnAllNodes(cluster);
+        pushes.stopAndVerify(site.nodes());
+      }
+
+      assertSiteRepairsItself(cluster, projects);
+
+      try (ContinuousPushes pushes =
+          new ContinuousPushes(site.nodes().subList(1, 3), admin, projects)) {
         site.runCli(admin, "node", "remove", site.node(0).name()).requireSuccess();
         await().atMost(TestCluster.TIMEOUT).until(() -> listNodes(cluster).size() == 3);
         // The removed node still runs with its certificate, but can no longer read the catalog.
@@ -148,6 +153,43 @@ class NodeCommandTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> git.tryRun("push", "origin", "HEAD:refs/heads/topic").isSuccessful());
     }
+  }
+
+  /** Loses the first of four nodes, and shows that the site then survives the loss of another. */
+  private void assertSiteRepairsItself(TestCluster cluster, List<TestProject> projects) {
+    TestSite site = cluster.primary();
+    StockGit git = StockGit.init(directory.resolve("source"), "unused");
+    byte[] content = new byte[2 << 20];
+    new Random(1).nextBytes(content);
+    String commitId = git.commitFile("large.bin", content, "Add a file that is stored as a pack");
+    projects.forEach(project -> git.run("push", site.remoteUrl(cluster.admin(), project), "main"));
+
+    cluster.wipeNode(site.node(0));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> listNodes(cluster).path(0).path("shards").isEmpty());
+
+    cluster.process(site.node(2)).pause();
+    for (TestProject project : projects) {
+      String url = site.node(3).remoteUrl(cluster.admin(), project);
+      StockGit copy = StockGit.init(directory.resolve(project.name()), url);
+      copy.run("-c", "fetch.fsckObjects=true", "fetch", "origin", "main");
+      assertThat(copy.resolveRevision("FETCH_HEAD")).isEqualTo(commitId);
+      copy.run("push", "origin", "FETCH_HEAD:refs/heads/after-repair");
+    }
+    cluster.process(site.node(2)).resume();
+    cluster.startNode(site.node(0));
+    awaitShardsOnAllNodes(cluster);
+  }
+
+  private static void awaitShardsOnAllNodes(TestCluster cluster) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            listNodes(cluster)
+                .valueStream()
+                .allMatch(node ->
+                    node.path("shards").size() >= 3 && node.path("moving_shards").isEmpty()));
   }
 
   private static JsonNode listNodes(TestCluster cluster) {
