@@ -33,6 +33,7 @@
       <label class="choice"><input type="checkbox" name="require_code_owners" checked="${rule.getRequireCodeOwners()}">Require approval from CODEOWNERS</label>
       <label class="choice"><input type="checkbox" name="allow_contributor_approvals" checked="${rule.getAllowContributorApprovals()}">Count approvals from users who pushed code to the review</label>
       <label class="choice"><input type="checkbox" name="require_up_to_date" checked="${rule.getRequireUpToDate()}">Require the review to include all changes of the target</label>
+      <label class="choice"><input type="checkbox" name="merge_queue" checked="${rule.getMergeQueue()}">Merge only through a queue that tests each result</label>
       <label class="choice"><input type="checkbox" name="require_resolved_threads" checked="${rule.getRequireResolvedThreads()}">Require all threads to be resolved</label>
       <label class="choice"><input type="checkbox" name="require_linear_history" checked="${rule.getRequireLinearHistory()}">Allow no merge commits</label>
       <label class="choice"><input type="checkbox" name="enforce_admins" checked="${rule.getEnforceAdmins()}">Allow no direct pushes by administrators</label>

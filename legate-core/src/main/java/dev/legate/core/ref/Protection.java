@@ -26,6 +26,8 @@ public final class Protection {
 
   private static final int MAX_RULE_COUNT = 200;
   private static final int MAX_PATTERN_LENGTH = 255;
+  private static final BranchPattern QUEUE_PATTERN =
+      new BranchPattern(RefNames.shortenBranch(RefNames.QUEUE_PREFIX) + "**");
   private static final String SUBJECT = "branch protection";
 
   private Protection() {}
@@ -46,15 +48,26 @@ public final class Protection {
           Code.INVALID, "a project has at most %d protection rules".formatted(MAX_RULE_COUNT));
     }
     BranchPattern pattern = new BranchPattern(text);
+    reserveNames(context, pattern);
+    if (rule.getMergeQueue()) {
+      reserveNames(context, QUEUE_PATTERN);
+    }
+    context.emit(
+        Change.newBuilder()
+            .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
+  }
+
+  private static void reserveNames(CommandContext context, BranchPattern pattern) {
     requireAllMatchesOwned(context.view(), pattern);
     // The row keeps the matching names here when a wider scope is granted later.
     if (!pattern.isForTags()
         && context.view().leases().findRow(pattern.getEnclosingScope()).isEmpty()) {
       LeaseRows.setRow(context, pattern.getEnclosingScope(), context.site());
     }
-    context.emit(
-        Change.newBuilder()
-            .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
+  }
+
+  private static boolean hasMergeQueue(ProjectView view) {
+    return view.state().getProtectionRulesList().stream().anyMatch(ProtectionRule::getMergeQueue);
   }
 
   private static void requireExpectedRule(CommandContext context, ProtectionRule rule) {
@@ -103,14 +116,20 @@ public final class Protection {
 
   /** Returns a pattern whose names would leave the primary if {@code scope} were granted. */
   public static Optional<BranchPattern> findPatternBlockingGrant(ProjectView view, String scope) {
-    return view.state().getProtectionRulesList().stream()
-        .map(rule -> new BranchPattern(rule.getPattern()))
+    return Stream.concat(
+            view.state().getProtectionRulesList().stream()
+                .map(rule -> new BranchPattern(rule.getPattern())),
+            Stream.of(QUEUE_PATTERN).filter(_ -> hasMergeQueue(view)))
         .filter(
             pattern -> matchesWithin(view, pattern, scope) && !hasRowBelow(view, pattern, scope))
         .findFirst();
   }
 
   static void requirePushAllowed(CommandContext context, RefUpdate update) {
+    if ((update.getName() + "/").startsWith(RefNames.QUEUE_PREFIX)
+        && hasMergeQueue(context.view())) {
+      throw new RefusedException(Code.FORBIDDEN, "only the merge queue writes " + update.getName());
+    }
     if (!context.view().isProtected(update.getName())) {
       return;
     }

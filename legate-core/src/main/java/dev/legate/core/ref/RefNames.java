@@ -10,6 +10,7 @@ public final class RefNames {
   public static final String UPLOAD_PREFIX = "refs/for/";
   public static final String PULL_PREFIX = "refs/pull/";
   public static final String CHANGES_PREFIX = "refs/changes/";
+  public static final String QUEUE_PREFIX = BRANCH_PREFIX + "gh-readonly-queue/";
   public static final String RESCUE_PREFIX = "refs/rescue/";
 
   /** The longest ref name or scope, in characters. */

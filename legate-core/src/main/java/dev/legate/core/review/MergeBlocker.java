@@ -19,6 +19,8 @@ public record MergeBlocker(Kind kind, String message) {
     /** The target has changes that the head lacks. */
     BEHIND,
     THREADS,
+    /** The review has yet to pass the merge queue of its target. */
+    QUEUE,
     CONFLICT,
     SITE_DISCONNECTED
   }

@@ -36,6 +36,10 @@ final class MergeHandler {
           context, review, merge.getAutoMergeSite(), merge.getAutoMergeSequence());
     }
     MergeRules.requireNoBlockers(review, MergeRules.listBlockers(view, review, merge.getTally()));
+    if (!MergeRules.findQueuedCommit(view, review, merge.getAutoMergeSite()).stream()
+        .allMatch(merge.getNewTargetId()::equals)) {
+      throw new RefusedException(Code.CONFLICT, "the merge queue changed during the merge");
+    }
     Refs.update(context, targetRef, merge.getOldTargetId(), merge.getNewTargetId());
 
     ReviewWriter writer = ReviewWriter.open(context, review);

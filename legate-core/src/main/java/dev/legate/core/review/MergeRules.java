@@ -10,9 +10,8 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.MergeBlocker.Kind;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -35,6 +34,7 @@ public final class MergeRules {
             rules.stream().mapToInt(ProtectionRule::getRequiredApprovals).max().orElse(0))
         .setRequireCodeOwners(rules.stream().anyMatch(ProtectionRule::getRequireCodeOwners))
         .setRequireUpToDate(rules.stream().anyMatch(ProtectionRule::getRequireUpToDate))
+        .setMergeQueue(rules.stream().anyMatch(ProtectionRule::getMergeQueue))
         .setEnforceAdmins(rules.stream().anyMatch(ProtectionRule::getEnforceAdmins))
         .setRequireLinearHistory(rules.stream().anyMatch(ProtectionRule::getRequireLinearHistory))
         .setRequireResolvedThreads(
@@ -77,10 +77,29 @@ public final class MergeRules {
                   .formatted(review.getSourceBranch())));
     }
     blockers.addAll(listVoteBlockers(rule, tally));
-    Set<String> pusherLogins = new HashSet<>(tally.getPusherLoginsList());
-    pusherLogins.add(review.getAuthor().getLogin());
-    blockers.addAll(RequiredStatuses.listBlockers(view, review, pusherLogins));
+    blockers.addAll(RequiredStatuses.listBlockers(view, review, Reviews.getHeadId(review), tally));
+    if (rule.getMergeQueue()) {
+      new MergeQueueView(view).findBlocker(review, tally).ifPresent(blockers::add);
+    }
     return blockers;
+  }
+
+  /**
+   * Returns the commit that the target's merge queue has built for the request of {@code
+   * autoMergeSite}, or empty if the target has no queue. Refuses any other merge.
+   */
+  public static Optional<String> findQueuedCommit(
+      ReviewView view, Review review, String autoMergeSite) {
+    if (!getEffectiveRule(view.project(), review).getMergeQueue()) {
+      return Optional.empty();
+    }
+    MergeBlocker blocker = new MergeBlocker(Kind.QUEUE, "the merge queue is about to merge it");
+    return Optional.of(
+        new MergeQueueView(view)
+            .findEntry(review)
+            .filter(entry -> entry.getRequest().getSite().equals(autoMergeSite))
+            .orElseThrow(() -> createRefusal(review, List.of(blocker)))
+            .getCommitId());
   }
 
   /** Returns whether {@code refusal} is due to any {@link MergeBlocker}. */

@@ -2,23 +2,18 @@ package dev.legate.core.review;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Flags a merge that another site made without a failing status from this site. The site of the
  * status decides when it applies the merge, because only it knows whether a later run succeeded.
  */
 public final class MissedStatuses {
-  private static final Set<CommitStatus.State> FAILING_STATES =
-      Sets.immutableEnumSet(CommitStatus.State.FAILURE, CommitStatus.State.ERROR);
-
   private MissedStatuses() {}
 
   public static boolean isMerge(Change change) {
@@ -40,7 +35,7 @@ public final class MissedStatuses {
       for (CommitStatus status :
           RequiredStatuses.listCounted(new ReviewView(context.view()), review, pusherLogins)) {
         if (status.getCreated().getSite().equals(context.site())
-            && FAILING_STATES.contains(status.getState())) {
+            && RequiredStatuses.isFailing(status)) {
           ReviewEvents.emit(context, review, ReviewEvent.Kind.STATUS_MISSED, status.getContext());
         }
       }

@@ -6,7 +6,9 @@ import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StatusReporter;
+import dev.legate.core.proto.VoteTally;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which statuses of a review's head count for the rules of its target. */
+/** Decides which statuses of a commit count for the rules of a review's target. */
 public final class RequiredStatuses {
   /** A required status that is older than this many others must be reported again. */
   private static final int MAX_SCANNED_COUNT = 10_000;
@@ -32,9 +34,23 @@ public final class RequiredStatuses {
         .toList();
   }
 
-  /** {@code pusherLogins} has the review's author and the users who pushed to it. */
-  static List<MergeBlocker> listBlockers(ReviewView view, Review review, Set<String> pusherLogins) {
-    return evaluateRequirements(view, review, pusherLogins).stream()
+  /** Returns a required status of {@code commitId} that has failed, as opposed to a pending one. */
+  static Optional<MergeBlocker> findFailure(
+      ReviewView view, Review review, String commitId, VoteTally tally) {
+    return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
+        .filter(requirement -> requirement.counted != null && isFailing(requirement.counted))
+        .findFirst()
+        .flatMap(Requirement::findBlocker);
+  }
+
+  static boolean isFailing(CommitStatus status) {
+    return status.getState() == CommitStatus.State.FAILURE
+        || status.getState() == CommitStatus.State.ERROR;
+  }
+
+  static List<MergeBlocker> listBlockers(
+      ReviewView view, Review review, String commitId, VoteTally tally) {
+    return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
         .flatMap(requirement -> requirement.findBlocker().stream())
         .distinct()
         .toList();
@@ -42,14 +58,16 @@ public final class RequiredStatuses {
 
   /** Returns the statuses that decide the requirements. */
   static List<CommitStatus> listCounted(ReviewView view, Review review, Set<String> pusherLogins) {
-    return evaluateRequirements(view, review, pusherLogins).stream()
+    return evaluateRequirements(view, review, Reviews.getHeadId(review), pusherLogins).stream()
         .flatMap(requirement -> Stream.ofNullable(requirement.counted))
         .distinct()
         .toList();
   }
 
   private static List<Requirement> evaluateRequirements(
-      ReviewView view, Review review, Set<String> pusherLogins) {
+      ReviewView view, Review review, String commitId, Collection<String> otherPusherLogins) {
+    Set<String> pusherLogins = new HashSet<>(otherPusherLogins);
+    pusherLogins.add(review.getAuthor().getLogin());
     List<Requirement> requirements = new ArrayList<>();
     for (ProtectionRule rule : view.project().listProtectionRules(Reviews.getTargetRef(review))) {
       for (String context : rule.getRequiredStatusesList()) {
@@ -65,7 +83,7 @@ public final class RequiredStatuses {
         .tables()
         .scan(
             ReviewTables.STATUSES,
-            Key.of(Reviews.getHeadId(review)),
+            Key.of(commitId),
             ScanOrder.DESCENDING,
             status -> {
               undecided.removeIf(requirement -> requirement.visitStatus(status));

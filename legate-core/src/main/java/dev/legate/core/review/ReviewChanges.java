@@ -15,6 +15,7 @@ import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
@@ -76,6 +77,7 @@ final class ReviewChanges {
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case AUTO_MERGE -> applyAutoMerge(change.getAutoMerge());
+      case QUEUE_ENTRY -> applyQueueEntry(change.getQueueEntry());
       case EVENT -> {
         appendEvent(change.getEvent());
         recordActivity(0, 0);
@@ -192,11 +194,19 @@ final class ReviewChanges {
     indexLocalAutoMerge(tables, view, view.getReview(number));
   }
 
+  private void applyQueueEntry(MergeQueueEntry entry) {
+    context.checkFromPrimary("an entry of a merge queue");
+    tables.putOrDelete(ReviewTables.QUEUE_ENTRIES, Key.of(number), entry, entry.hasRequest());
+    indexLocalAutoMerge(tables, view, view.getReview(number));
+  }
+
   static void indexLocalAutoMerge(MutableTables tables, ReviewView view, Review review) {
     int number = review.getNumber();
     MutableTables shardTables = tables.withProject(ShardView.SHARD_TABLES_ID);
     Key projectKey = Key.of(tables.projectId());
-    if (view.findAutoMerge(review, view.project().site()).isPresent()) {
+    if (view.findAutoMerge(review, view.project().site()).isPresent()
+        || (view.project().isPrimary()
+            && tables.find(ReviewTables.QUEUE_ENTRIES, Key.of(number)).isPresent())) {
       tables.put(ReviewTables.LOCAL_AUTO_MERGES, Key.of(number), (long) number);
       shardTables.put(ReviewTables.AUTO_MERGE_PROJECTS, projectKey, tables.projectId());
     } else if (tables.find(ReviewTables.LOCAL_AUTO_MERGES, Key.of(number)).isPresent()) {

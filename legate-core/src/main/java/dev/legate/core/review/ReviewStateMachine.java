@@ -20,6 +20,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The entry points through which the project state machine reaches reviews. */
 public final class ReviewStateMachine {
@@ -52,6 +53,9 @@ public final class ReviewStateMachine {
       case SUBMIT_AUTO_MERGE ->
           AutoMerges.submit(context, review.get(), command.getSubmitAutoMerge());
       case CANCEL_ALL_AUTO_MERGES -> AutoMerges.cancelAll(context, review.get());
+      case ENQUEUE -> MergeQueueHandler.enqueueReview(context, review.get(), command.getEnqueue());
+      case REPLACE_QUEUE_ENTRY ->
+          MergeQueueHandler.replaceEntry(context, review.get(), command.getReplaceQueueEntry());
       case STORE_MERGE_PREVIEW_ID ->
           ReviewEmitter.emit(
               context,
@@ -89,11 +93,11 @@ public final class ReviewStateMachine {
     new ReviewRescue(context, record.getOrigin()).rescueChange(change);
   }
 
-  /** Indexes the row of a snapshot with {@code key}, if it is a request to merge when ready. */
+  /** Indexes the row of a snapshot with {@code key}, if it can lead to a merge. */
   public static void indexSnapshotRow(MutableTables project, String site, byte[] key) {
-    ReviewTables.AUTO_MERGES
-        .findLeadingNumber(key)
-        .ifPresent(number -> {
+    Stream.of(ReviewTables.AUTO_MERGES, ReviewTables.QUEUE_ENTRIES)
+        .flatMapToLong(table -> table.findLeadingNumber(key).stream())
+        .forEach(number -> {
           // Reviews sort before their requests, so this one is installed.
           ReviewView view =
               new ReviewView(new ProjectView(project.reader(), site, project.projectId()));
@@ -154,10 +158,6 @@ public final class ReviewStateMachine {
     Reviews.requireOpen(review);
     Reviews.requireNoLoan(review);
     Reviews.requireHead(review, command.getOldHeadId());
-    if (command.hasAutoMerge()) {
-      AutoMerges.requireActive(
-          context, review, command.getAutoMerge().getSite(), command.getAutoMerge().getSequence());
-    }
     if (Reviews.followsBranch(review)) {
       String sourceRef = Reviews.getSourceRef(review);
       if (context.view().isProtected(sourceRef)) {

@@ -5,6 +5,7 @@ import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
@@ -64,13 +65,20 @@ final class ReviewTables {
   /** (number, site). */
   static final Table<AutoMerge> AUTO_MERGES = Table.ofMessages(0x28, AutoMerge.parser());
 
+  /** (number). */
+  static final Table<MergeQueueEntry> QUEUE_ENTRIES =
+      Table.ofMessages(0x36, MergeQueueEntry.parser());
+
   /** A key of {@link ReviewIndex}; the value is a review number. */
   static final Table<Long> INDEX = Table.ofLongs(0x29);
 
   /** (label); the value is the label. Holds every label that a review ever had. */
   static final Table<String> LABELS = Table.ofStrings(0x2a);
 
-  /** Site-local: (number) of each review for which this site has an active auto-merge. */
+  /**
+   * Site-local: (number) of each review for which this site has an active auto-merge or a queue
+   * entry.
+   */
   static final Table<Long> LOCAL_AUTO_MERGES = Table.ofLongs(0xa0);
 
   /** Shard-wide: (project ID) of each project with a row in {@link #LOCAL_AUTO_MERGES}. */

@@ -271,17 +271,6 @@ public final class ReviewView {
         .toList();
   }
 
-  /** Returns the open reviews to {@code branch} that ever had a request to merge when ready. */
-  public List<Integer> listAutoMergeCandidates(String branch) {
-    return tables.list(ReviewTables.INDEX, ReviewIndex.openByTarget(branch)).stream()
-        .map(Long::intValue)
-        .filter(number ->
-            tables
-                .findFirst(ReviewTables.AUTO_MERGES, Key.of(number), ScanOrder.ASCENDING)
-                .isPresent())
-        .toList();
-  }
-
   public Optional<AutoMerge> findAutoMerge(Review review, String site) {
     return tables
         .find(ReviewTables.AUTO_MERGES, Key.of(review.getNumber()).add(site))
@@ -296,7 +285,10 @@ public final class ReviewView {
         .isPresent();
   }
 
-  /** Returns the reviews for which the local site has an active request to merge when ready. */
+  /**
+   * Returns the reviews for which the local site has a request to merge when ready or a queue
+   * entry.
+   */
   public List<Integer> listLocalAutoMergeNumbers() {
     return Lists.transform(tables.list(ReviewTables.LOCAL_AUTO_MERGES, Key.EMPTY), Long::intValue);
   }

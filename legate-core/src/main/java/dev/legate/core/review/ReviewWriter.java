@@ -86,8 +86,7 @@ final class ReviewWriter {
     Reviews.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
     review
-        .setMergeEpoch(
-            review.getMergeEpoch() + (isQueueUpdate(context, review.getNumber()) ? 0 : 1))
+        .setMergeEpoch(review.getMergeEpoch() + 1)
         .setCurrentRevision(
             revision
                 .setNumber(number)
@@ -431,10 +430,5 @@ final class ReviewWriter {
 
   private void addEvent(Kind kind, String detail) {
     events.add(ReviewEvents.describe(review, kind, detail));
-  }
-
-  static boolean isQueueUpdate(CommandContext context, int number) {
-    return context.command().getReview().getNumber() == number
-        && context.command().getReview().getAdvanceHead().hasAutoMerge();
   }
 }

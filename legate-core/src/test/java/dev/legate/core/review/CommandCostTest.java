@@ -22,6 +22,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.Delegation;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
@@ -176,6 +177,10 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
       ReviewView reviews = new ReviewView(frankfurt.view());
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
+      measureOnReview(command -> command.setEnqueue(stamp));
+      MergeQueueEntry entry =
+          new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();
+      measureOnReview(command -> command.getReplaceQueueEntryBuilder().setExpected(entry));
       measureOnReview(command -> command.setSubmitAutoMerge(stamp));
       measureOnReview(command -> command.getCancelAutoMergeBuilder().setStamp(stamp));
       measureOnReview(command -> command.setCancelAllAutoMerges(true));

@@ -105,6 +105,7 @@ final class AuditEvents {
           .put("required_approvals", rule.getRequiredApprovals())
           .put("require_code_owners", rule.getRequireCodeOwners())
           .put("allow_contributor_approvals", rule.getAllowContributorApprovals())
+          .put("merge_queue", rule.getMergeQueue())
           .put("require_up_to_date", rule.getRequireUpToDate())
           .put("require_resolved_threads", rule.getRequireResolvedThreads())
           .put("require_linear_history", rule.getRequireLinearHistory())

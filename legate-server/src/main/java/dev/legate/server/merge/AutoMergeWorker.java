@@ -12,6 +12,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
@@ -19,6 +20,8 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.MergeBlocker.Kind;
+import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -26,11 +29,13 @@ import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
+import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +64,12 @@ public final class AutoMergeWorker implements AutoCloseable {
   private record Inputs(
       long logPosition, long catalogVersion, List<String> connectedSites, long intervalIndex) {}
 
+  private enum Step {
+    WAIT,
+    ENQUEUE,
+    MERGE
+  }
+
   private final SiteCluster cluster;
   private final Federation federation;
   private final Catalog catalog;
@@ -66,6 +77,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final ReviewStore store;
   private final MergeChecker checker;
   private final MergeService merges;
+  private final MergeQueue queue;
   private final Admission.Job job;
   private final FailureIsolator isolator;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
@@ -81,6 +93,7 @@ public final class AutoMergeWorker implements AutoCloseable {
       ReviewStore store,
       MergeChecker checker,
       MergeService merges,
+      MergeQueue queue,
       Admission admission,
       Scheduler scheduler,
       MeterRegistry meters) {
@@ -91,6 +104,7 @@ public final class AutoMergeWorker implements AutoCloseable {
     this.store = store;
     this.checker = checker;
     this.merges = merges;
+    this.queue = queue;
     this.scheduler = scheduler.openScope();
     this.worker = this.scheduler.createWorker("auto-merge", POLL_INTERVAL, this::pollShards);
     this.job = admission.newJob("merge when ready", Double.MAX_VALUE);
@@ -163,6 +177,12 @@ public final class AutoMergeWorker implements AutoCloseable {
             .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
     boolean postponed = false;
     if (project.isPresent()) {
+      postponed =
+          federation.isPrimary()
+              && isolator.runTask(
+                      "the merge queues of project " + projectId,
+                      () -> reconcileQueues(project.get()))
+                  == FailureIsolator.Result.POSTPONED;
       for (int number :
           store.read(projectId, snapshot -> snapshot.reviews().listLocalAutoMergeNumbers())) {
         String item = "review %d in project %d".formatted(number, projectId);
@@ -176,6 +196,12 @@ public final class AutoMergeWorker implements AutoCloseable {
     }
   }
 
+  private void reconcileQueues(Project project) {
+    try (var _ = job.startTask()) {
+      queue.reconcileEntries(project);
+    }
+  }
+
   private void evaluateReview(Project project, int number) {
     try (var _ = job.startTask()) {
       store
@@ -184,29 +210,33 @@ public final class AutoMergeWorker implements AutoCloseable {
     }
   }
 
-  /** An active request covers the current revision, which the merge queue may have added. */
   private Optional<AutoMerge> findRequest(ReviewView reviews, int number) {
-    Review review = reviews.getReview(number);
-    return reviews
-        .findAutoMerge(review, federation.site())
-        .map(request ->
-            request.toBuilder()
-                .setOptions(
-                    request.getOptions().toBuilder()
-                        .clearExpectedRevision()
-                        .setExpectedHeadId(Reviews.getHeadId(review)))
-                .build());
+    return reviews.findAutoMerge(reviews.getReview(number), federation.site());
   }
 
-  private List<MergeBlocker.Kind> listBlockerKinds(Project project, int number) {
-    return store
-        .read(
-            project.getId(),
-            snapshot -> checker.checkMerge(snapshot, project, snapshot.reviews().getReview(number)))
-        .blockers()
-        .stream()
-        .map(MergeBlocker::kind)
-        .toList();
+  /** Throws the refusal that cancels a request which has failed in a merge queue. */
+  private Step selectStep(ReviewSnapshot snapshot, Project project, int number) throws IOException {
+    Review review = snapshot.reviews().getReview(number);
+    MergeCheck check = checker.checkMerge(snapshot, project, review);
+    if (!check.waitsOnlyForQueue()) {
+      // A review that only a conflict blocks is submitted too, so that its author is told.
+      return check.blockers().stream()
+              .map(MergeBlocker::kind)
+              .allMatch(Set.of(Kind.CONFLICT, Kind.QUEUE)::contains)
+          ? Step.MERGE
+          : Step.WAIT;
+    }
+    Optional<MergeQueueEntry> entry = new MergeQueueView(snapshot.reviews()).findEntry(review);
+    if (entry.isEmpty()) {
+      return Step.ENQUEUE;
+    }
+    if (!entry.get().getRequest().getSite().equals(federation.site())) {
+      return Step.WAIT;
+    }
+    if (!entry.get().getFailure().isEmpty()) {
+      throw new RefusedException(Code.INVALID, entry.get().getFailure());
+    }
+    return check.isMergeable() ? Step.MERGE : Step.WAIT;
   }
 
   private void mergeOrCancel(Project project, int number, AutoMerge request) {
@@ -217,18 +247,16 @@ public final class AutoMergeWorker implements AutoCloseable {
             .build();
     WriteStamp stamp = request.getStamp();
     try {
-      List<MergeBlocker.Kind> blockerKinds = listBlockerKinds(project, number);
-      boolean behind = blockerKinds.contains(MergeBlocker.Kind.BEHIND);
-      // A review that only a conflict blocks is submitted too, so that its author is told.
-      if (!behind && !blockerKinds.stream().allMatch(MergeBlocker.Kind.CONFLICT::equals)) {
+      Step step = store.read(project.getId(), snapshot -> selectStep(snapshot, project, number));
+      if (step == Step.WAIT) {
         return;
       }
       // The target's owner checks the permission, but cannot see this site's suspensions.
       if (suspensions.isSuspended(actor.getUserId())) {
         throw new RefusedException(Code.FORBIDDEN, actor.getLogin() + " is suspended");
       }
-      if (behind) {
-        merges.advanceQueue(project, number, request, actor);
+      if (step == Step.ENQUEUE) {
+        merges.enqueueReview(project, number, request, actor);
         return;
       }
       probeTargetOwner(project.getId(), number);

@@ -47,6 +47,12 @@ public record MergeCheck(
     return blockers.stream().anyMatch(blocker -> blocker.kind() == kind);
   }
 
+  /** Returns whether the target has a merge queue, and the review meets all other rules. */
+  boolean waitsOnlyForQueue() {
+    return rule.getMergeQueue()
+        && blockers.stream().allMatch(blocker -> blocker.kind() == MergeBlocker.Kind.QUEUE);
+  }
+
   public boolean waitsOnlyForStack() {
     return !isMergeable() && listBlockersExceptDependency().isEmpty();
   }

@@ -113,7 +113,7 @@ public final class MergeChecker {
       if (dependency.isEmpty()) {
         trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
         conflictingPaths = trial.listConflictingPaths();
-        if (rule.getRequireUpToDate() && trial.behind()) {
+        if (rule.getRequireUpToDate() && !rule.getMergeQueue() && trial.behind()) {
           blockers.add(
               new MergeBlocker(
                   Kind.BEHIND,

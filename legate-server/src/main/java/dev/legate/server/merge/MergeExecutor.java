@@ -171,9 +171,14 @@ public final class MergeExecutor {
       ObjectId oldTip = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
           MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, oldTip)) {
+        String autoMergeSite = request.getAutoMerge() ? callerSite : "";
+        Optional<String> queuedId =
+            MergeRules.findQueuedCommit(snapshot.reviews(), review, autoMergeSite);
         ObjectId newTip =
-            builder.buildCommits(
-                request.getOptions(), users.createIdentity(request.getActor().getUserId()));
+            queuedId.isPresent()
+                ? ObjectId.fromString(queuedId.get())
+                : builder.buildCommits(
+                    request.getOptions(), users.createIdentity(request.getActor().getUserId()));
         CommitMerge.Builder merge =
             CommitMerge.newBuilder()
                 .setExpectedVersion(review.getVersion())
@@ -181,7 +186,7 @@ public final class MergeExecutor {
                 .setNewTargetId(newTip.name())
                 .setTally(check.tally())
                 .setDeleteSourceBranch(shouldDeleteSource(review))
-                .setAutoMergeSite(request.getAutoMerge() ? callerSite : "")
+                .setAutoMergeSite(autoMergeSite)
                 .setAutoMergeSequence(request.getAutoMergeSequence());
         ObjectPayload objects = quarantine.payload(List.of(newTip));
         admission.getCurrentTask().beginWrite();

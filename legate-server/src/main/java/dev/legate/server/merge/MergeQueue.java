@@ -1,78 +1,179 @@
 package dev.legate.server.merge;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.collect.Multimaps;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AutoMerge;
-import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.MergeBlocker;
-import dev.legate.core.review.MergeBlocker.Kind;
-import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.Reviews;
-import dev.legate.core.review.StampOrder;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.review.MergeQueueView;
 import dev.legate.federation.Federation;
 import dev.legate.server.review.ReviewSnapshot;
-import dev.legate.server.review.StatusService;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Orders the requests to merge when ready into a target that requires up-to-date reviews. Each site
- * derives the order from the replicated requests. If sites disagree, a review is updated once more
- * than necessary; the merge rules do not depend on the order.
+ * Keeps each merge queue at the primary a chain of commits on its target, which CI tests at the
+ * same time. The site that requested an entry asks for its merge, or cancels it after a failure.
  */
-record MergeQueue(
-    MergeChecker checker, Federation federation, ReviewSnapshot snapshot, Project project) {
-  /** How long a review that waits for a status delays the later ones. */
-  private static final Duration STATUS_TIMEOUT = Duration.ofHours(1);
+public final class MergeQueue {
+  /** Bounds the CI runs that one failure invalidates. */
+  private static final int MAX_BUILT_ENTRY_COUNT = 8;
 
-  /** Returns whether the review is behind its target, and no earlier request precedes it. */
-  boolean needsUpdate(int number, AutoMerge request) throws IOException {
-    Review review = snapshot.reviews().getReview(number);
-    Set<Kind> blockerKinds = listBlockerKinds(review);
-    if (!blockerKinds.contains(Kind.BEHIND) || !isQueued(review, blockerKinds)) {
+  private final ReviewStore store;
+  private final Federation federation;
+  private final MergeChecker checker;
+  private final ReviewUsers users;
+
+  public MergeQueue(
+      ReviewStore store, Federation federation, MergeChecker checker, ReviewUsers users) {
+    this.store = store;
+    this.federation = federation;
+    this.checker = checker;
+    this.users = users;
+  }
+
+  /** Removes, fails and rebuilds entries until all of the project's queues are current. */
+  void reconcileEntries(Project project) {
+    while (store.read(project.getId(), snapshot -> new Pass(project, snapshot).updateOneEntry())) {}
+  }
+
+  /** One look at the queues, which ends with the first change. */
+  private final class Pass {
+    private final Project project;
+    private final ReviewSnapshot snapshot;
+    private final MergeQueueView queue;
+
+    Pass(Project project, ReviewSnapshot snapshot) {
+      this.project = project;
+      this.snapshot = snapshot;
+      this.queue = new MergeQueueView(snapshot.reviews());
+    }
+
+    /** Returns false if every entry is current. */
+    boolean updateOneEntry() throws IOException {
+      for (Collection<MergeQueueEntry> entries :
+          Multimaps.index(queue.listEntries(), MergeQueueEntry::getTargetBranch).asMap().values()) {
+        if (updateOneEntry(entries)) {
+          return true;
+        }
+      }
       return false;
     }
-    for (int other : snapshot.reviews().listAutoMergeCandidates(review.getTargetBranch())) {
-      if (other != number && precedesRequest(snapshot.reviews().getReview(other), request)) {
-        return false;
+
+    private boolean updateOneEntry(Collection<MergeQueueEntry> entries) throws IOException {
+      Optional<ObjectId> predecessorId = Optional.empty();
+      int builtCount = 0;
+      for (MergeQueueEntry entry : entries) {
+        Optional<AutoMerge> request = queue.findRequest(entry);
+        if (request.isEmpty()) {
+          return removeEntry(entry);
+        }
+        if (!entry.getFailure().isEmpty() || builtCount == MAX_BUILT_ENTRY_COUNT) {
+          continue;
+        }
+        Review review = snapshot.reviews().getReview(entry.getNumber());
+        MergeCheck check = checker.checkMerge(snapshot, project, review);
+        // Its site appends the review again once nothing else blocks it.
+        if (!check.waitsOnlyForQueue() || !federation.isConnected(entry.getRequest().getSite())) {
+          return removeEntry(entry);
+        }
+        ObjectId baseId =
+            predecessorId.or(() -> snapshot.findBranchTip(entry.getTargetBranch())).orElseThrow();
+        Optional<String> failure;
+        if (entry.getBaseId().equals(baseId.name())) {
+          failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis());
+        } else {
+          failure = tryBuildEntry(entry, request.get(), baseId);
+          if (failure.isEmpty()) {
+            return true;
+          }
+        }
+        // A later entry may have failed because of an earlier one.
+        if (failure.isPresent() && predecessorId.isEmpty()) {
+          return failEntry(entry, failure.get());
+        }
+        if (entry.getBaseId().equals(baseId.name())) {
+          predecessorId = Optional.of(ObjectId.fromString(entry.getCommitId()));
+          builtCount++;
+        }
+      }
+      return false;
+    }
+
+    /** Returns why the review does not merge into {@code baseId}, or empty once it is stored. */
+    private Optional<String> tryBuildEntry(
+        MergeQueueEntry entry, AutoMerge request, ObjectId baseId) throws IOException {
+      Review review = snapshot.reviews().getReview(entry.getNumber());
+      try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
+          MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, baseId)) {
+        ObjectId commitId =
+            builder.buildCommits(
+                request.getOptions(), users.createIdentity(request.getUser().getId()));
+        replaceEntry(
+            entry,
+            entry.toBuilder()
+                .setBaseId(baseId.name())
+                .setCommitId(commitId.name())
+                .setBuiltAtMillis(System.currentTimeMillis()),
+            quarantine.payload(List.of(commitId)));
+        return Optional.empty();
+      } catch (MergeConflictException e) {
+        return Optional.of(e.toBlocker().message());
+      } catch (RefusedException e) {
+        if (e.getCode() != Code.INVALID && e.getCode() != Code.ALREADY_EXISTS) {
+          throw e;
+        }
+        return Optional.of(e.getRefusal().getMessage());
       }
     }
-    return true;
-  }
 
-  private boolean precedesRequest(Review review, AutoMerge request) throws IOException {
-    if (snapshot.reviews().listAutoMerges(review).stream()
-        .map(AutoMerge::getStamp)
-        .noneMatch(stamp ->
-            federation.isConnected(stamp.getSite())
-                && StampOrder.ASCENDING.compare(stamp, request.getStamp()) < 0)) {
-      return false;
+    private boolean removeEntry(MergeQueueEntry entry) {
+      replaceEntry(entry, MergeQueueEntry.newBuilder(), ObjectPayload.getDefaultInstance());
+      return true;
     }
-    Set<Kind> blockerKinds = listBlockerKinds(review);
-    long ageMillis =
-        System.currentTimeMillis() - review.getCurrentRevision().getCreated().getTimeMillis();
-    return isQueued(review, blockerKinds)
-        && (blockerKinds.contains(Kind.BEHIND) || ageMillis < STATUS_TIMEOUT.toMillis());
-  }
 
-  /** Returns whether {@code review} needs at most an update and statuses that have not failed. */
-  private boolean isQueued(Review review, Set<Kind> blockerKinds) {
-    List<String> required =
-        MergeRules.getEffectiveRule(snapshot.project(), review).getRequiredStatusesList();
-    List<CommitStatus> statuses =
-        snapshot.reviews().listLatestStatuses(Reviews.getHeadId(review)).stream()
-            .filter(status -> required.stream().anyMatch(status.getContext()::equalsIgnoreCase))
-            .toList();
-    return Set.of(Kind.BEHIND, Kind.STATUS).containsAll(blockerKinds)
-        && StatusService.combineStates(statuses) != CommitStatus.State.FAILURE;
-  }
+    private boolean failEntry(MergeQueueEntry entry, String reason) {
+      replaceEntry(
+          entry,
+          entry.toBuilder()
+              .clearBaseId()
+              .clearCommitId()
+              .setFailure("in the merge queue, " + reason),
+          ObjectPayload.getDefaultInstance());
+      return true;
+    }
 
-  private Set<Kind> listBlockerKinds(Review review) throws IOException {
-    return checker.checkMerge(snapshot, project, review).blockers().stream()
-        .map(MergeBlocker::kind)
-        .collect(Collectors.toSet());
+    private void replaceEntry(
+        MergeQueueEntry expected, MergeQueueEntry.Builder next, ObjectPayload objects) {
+      ReviewUser user = expected.getUser();
+      Command.Builder command =
+          Command.newBuilder().setProjectId(project.getId()).setObjects(objects);
+      command.getActorBuilder().setUserId(user.getId()).setLogin(user.getLogin());
+      command
+          .getReviewBuilder()
+          .setNumber(expected.getNumber())
+          .getReplaceQueueEntryBuilder()
+          .setExpected(expected)
+          .setNext(next);
+      CommandResult result = federation.execute(command.build());
+      // After a conflict, the next pass reads the changed entry.
+      if (result.getRefusal().getCode() != Code.CONFLICT) {
+        requireAccepted(result);
+      }
+    }
   }
 }

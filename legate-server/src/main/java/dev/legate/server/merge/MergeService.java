@@ -47,7 +47,6 @@ public final class MergeService {
   private final MergeChecker checker;
   private final MergeExecutor executor;
   private final VoteQueue voteQueue;
-  private final ReviewUsers users;
   private final HeadUpdater headUpdater;
   private final MeterRegistry meters;
 
@@ -75,7 +74,6 @@ public final class MergeService {
     this.executor = executor;
     this.voteQueue = voteQueue;
     this.headUpdater = new HeadUpdater(users);
-    this.users = users;
     this.meters = meters;
   }
 
@@ -183,35 +181,12 @@ public final class MergeService {
                 command -> store.execute(access, command)));
   }
 
-  /** Updates the review for {@code request}, if it is behind and first in its target's queue. */
-  void advanceQueue(Project project, int number, AutoMerge request, Actor actor) {
-    if (!store.read(
-        project.getId(),
-        snapshot ->
-            new MergeQueue(checker, federation, snapshot, project).needsUpdate(number, request))) {
-      return;
-    }
-    if (!users.hasPermission(project, actor.getUserId(), Permission.WRITE)) {
-      throw new RefusedException(
-          Refusal.Code.FORBIDDEN,
-          actor.getLogin() + " needs write permission to update the review");
-    }
-    Command.Builder update = Command.newBuilder().setProjectId(project.getId()).setActor(actor);
-    update
-        .getReviewBuilder()
-        .setNumber(number)
-        .getAdvanceHeadBuilder()
-        .setAutoMerge(request.getStamp());
-    store.read(
-        project.getId(),
-        snapshot ->
-            headUpdater.updateHead(
-                snapshot,
-                update,
-                MergeOptions.newBuilder()
-                    .setExpectedHeadId(request.getOptions().getExpectedHeadId())
-                    .build(),
-                command -> requireAccepted(federation.execute(command.build()))));
+  /** Appends the review to its target's merge queue, behind this site's queued votes. */
+  void enqueueReview(Project project, int number, AutoMerge request, Actor actor) {
+    voteQueue.sendVotes(project.getId(), number);
+    Command.Builder command = Command.newBuilder().setProjectId(project.getId()).setActor(actor);
+    command.getReviewBuilder().setNumber(number).setEnqueue(request.getStamp());
+    requireAccepted(federation.execute(command.build()));
   }
 
   /** Merges the current revision as soon as the rules hold. Works at any site during a cut. */

@@ -3,8 +3,10 @@ package dev.legate.server.merge;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -12,6 +14,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.review.ReviewStore;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Fetches, before a merge, the statuses that other sites have accepted but not yet delivered. */
 final class StatusCollector {
@@ -37,14 +40,20 @@ final class StatusCollector {
     }
   }
 
-  /** Returns the review's owner and each site with a status on its head, if any is required. */
+  /**
+   * Returns the review's owner and each site with a status on its head or its queued commit, if any
+   * is required.
+   */
   private static Set<String> listReporters(ReviewView view, int number) {
     Review review = view.getReview(number);
     Set<String> sites = new HashSet<>();
     if (Reviews.isOpen(review)
         && MergeRules.getEffectiveRule(view.project(), review).getRequiredStatusesCount() > 0) {
       sites.add(view.getOwner(review));
-      view.listStatuses(Reviews.getHeadId(review))
+      Stream.concat(
+              Stream.of(Reviews.getHeadId(review)),
+              new MergeQueueView(view).findEntry(review).map(MergeQueueEntry::getCommitId).stream())
+          .flatMap(commitId -> view.listStatuses(commitId).stream())
           .forEach(status -> sites.add(status.getCreated().getSite()));
     }
     return sites;

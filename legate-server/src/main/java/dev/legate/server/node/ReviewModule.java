@@ -10,6 +10,7 @@ import dev.legate.server.http.Routes;
 import dev.legate.server.merge.AutoMergeWorker;
 import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.merge.MergeExecutor;
+import dev.legate.server.merge.MergeQueue;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.pulls.CommentRoutes;
 import dev.legate.server.pulls.DraftRoutes;
@@ -76,6 +77,7 @@ public final class ReviewModule implements AutoCloseable {
             store,
             mergeChecker,
             merges,
+            new MergeQueue(store, federation, mergeChecker, users),
             admission,
             scheduler,
             meters);

@@ -56,7 +56,13 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
       case EVENT -> describeEvent(change, change.getEvent());
       case COMMENT -> Stream.of(describeComment(change.getComment()));
       case STATUS -> Stream.of(describeStatus(change.getStatus()));
-      case RESOLUTION, ATTENTION, AUTO_MERGE, MERGE_PREVIEW_ID, RELEASE, KIND_NOT_SET ->
+      case RESOLUTION,
+          ATTENTION,
+          AUTO_MERGE,
+          QUEUE_ENTRY,
+          MERGE_PREVIEW_ID,
+          RELEASE,
+          KIND_NOT_SET ->
           Stream.empty();
     };
   }

@@ -193,6 +193,7 @@ final class BranchRoutes {
     json.putObject("enforce_admins")
         .put("url", url + "/enforce_admins")
         .put("enabled", combined.getEnforceAdmins());
+    json.putObject("merge_queue").put("enabled", combined.getMergeQueue());
     json.putObject("required_linear_history").put("enabled", combined.getRequireLinearHistory());
     json.putObject("required_conversation_resolution")
         .put("enabled", combined.getRequireResolvedThreads());

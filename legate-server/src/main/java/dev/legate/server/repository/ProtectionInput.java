@@ -22,6 +22,7 @@ record ProtectionInput(
     boolean lockBranch,
     boolean blockCreations,
     boolean enforceAdmins,
+    boolean mergeQueue,
     boolean requiredLinearHistory,
     boolean requiredConversationResolution,
     boolean requiredSignatures) {
@@ -94,6 +95,7 @@ record ProtectionInput(
               slug -> rule.addMergerIds(catalog.requireTeam(project.getOwnerId(), slug).getId()));
     }
     return rule.setRequireUpToDate(statuses != null && statuses.strict())
+        .setMergeQueue(mergeQueue)
         .setEnforceAdmins(enforceAdmins)
         .setRequireLinearHistory(requiredLinearHistory)
         .setRequireResolvedThreads(requiredConversationResolution)

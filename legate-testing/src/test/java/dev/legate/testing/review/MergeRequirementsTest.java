@@ -2,13 +2,10 @@ package dev.legate.testing.review;
 
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
-import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,59 +113,5 @@ class MergeRequirementsTest {
         fixture.tryMerge(fixture.replica, number, squash), 405, "threads must be resolved");
     asha.put(fixture.formatReviewPath(number, "/threads/" + threadId + "/resolution"), Map.of());
     fixture.tryMerge(fixture.replica, number, squash).requireSuccess();
-  }
-
-  @Test
-  void queueTestsEachReviewOnTheEarlierMergesAndSkipsFailures() {
-    fixture.protectMain(
-        Map.of("required_status_checks", Map.of("strict", true, "contexts", List.of("ci"))));
-    List<TestSite> sites =
-        List.of(fixture.replica, fixture.primary, fixture.replica, fixture.replica);
-    List<Integer> numbers = new ArrayList<>();
-    for (TestSite site : sites) {
-      String name = "change" + numbers.size();
-      numbers.add(fixture.openReview(fixture.replica, name, name, "text"));
-      fixture.cluster.awaitConvergence();
-      site.api(fixture.asha)
-          .put(fixture.formatReviewPath(numbers.getLast(), "/auto-merge"), Map.of());
-      fixture.cluster.awaitConvergence();
-    }
-    List<String> headIds = numbers.stream().map(this::getHeadId).toList();
-    fixture.advanceMain("other.txt", "other");
-
-    List<String> results = List.of("success", "failure", "success");
-    for (int index = 0; index < results.size(); index++) {
-      String headId = awaitOtherHead(numbers.get(index), headIds.get(index));
-      assertThat(getHeadId(numbers.get(index + 1))).isEqualTo(headIds.get(index + 1));
-      fixture
-          .replica
-          .api(fixture.ben)
-          .post(
-              fixture.project.apiPath("/statuses/" + headId),
-              Map.of("context", "ci", "state", results.get(index)));
-    }
-    String lastHeadId = awaitOtherHead(numbers.getLast(), headIds.getLast());
-
-    assertThat(fixture.fetchAndRun("ls-tree", "origin/main"))
-        .contains("change0", "change2")
-        .doesNotContain("change1", "change3");
-    fixture.git.run("fetch", "origin");
-    fixture.git.run("merge", lastHeadId);
-    fixture.git.commitFile("change3", "edited", "Edit");
-    assertThat(asha.get(fixture.formatPullPath(numbers.getLast(), "")).hasNonNull("auto_merge"))
-        .isTrue();
-    fixture.git.run("push", "origin", "HEAD");
-    assertThat(asha.get(fixture.formatPullPath(numbers.getLast(), "")).hasNonNull("auto_merge"))
-        .isFalse();
-  }
-
-  private String awaitOtherHead(int number, String headId) {
-    return await()
-        .atMost(TestCluster.TIMEOUT)
-        .until(() -> getHeadId(number), current -> !current.equals(headId));
-  }
-
-  private String getHeadId(int number) {
-    return asha.get(fixture.formatPullPath(number, "")).at("/head/sha").asText();
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,9 +42,9 @@ class QueuedVoteTest {
     fixture.push(fixture.primary, "HEAD");
     fixture.cluster.healLink();
 
-    awaitText(approved, "state", "merged");
-    awaitText(closed, "attention", "your queued vote was refused");
-    awaitText(revised, "attention", "your queued vote is for revision 1");
+    fixture.awaitText(approved, "state", "merged");
+    fixture.awaitText(closed, "attention", "your queued vote was refused");
+    fixture.awaitText(revised, "attention", "your queued vote is for revision 1");
     assertRefused(fixture.tryMerge(fixture.replica, vetoed, Map.of()), 405, "requested changes");
     assertRefused(fixture.tryMerge(fixture.replica, revised, Map.of()), 405, "0 of 1");
   }
@@ -64,11 +63,5 @@ class QueuedVoteTest {
             "--project",
             fixture.project.fullName());
     assertThat(result.requireSuccess().output()).contains("Queued");
-  }
-
-  private void awaitText(int number, String field, String expectedText) {
-    waitUntil(
-        expectedText,
-        () -> fixture.getReview(number, "").path(field).toString().contains(expectedText));
   }
 }

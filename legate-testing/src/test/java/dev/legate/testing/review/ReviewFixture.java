@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -107,6 +108,12 @@ final class ReviewFixture {
   /** Reads Legate's own resource of a review at the replica. */
   JsonNode getReview(int number, String suffix) {
     return replica.api(asha).get(formatReviewPath(number, suffix));
+  }
+
+  /** Waits until {@code field} of {@link #getReview} contains {@code expectedText}. */
+  void awaitText(int number, String field, String expectedText) {
+    waitUntil(
+        expectedText, () -> getReview(number, "").path(field).toString().contains(expectedText));
   }
 
   void approveReview(TestSite site, TestUser user, int number) {

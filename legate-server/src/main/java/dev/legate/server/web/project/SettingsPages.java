@@ -80,6 +80,7 @@ public final class SettingsPages {
         .add("required_approvals", rule.getRequiredApprovals())
         .addCheckbox("require_code_owners", rule.getRequireCodeOwners())
         .addCheckbox("allow_contributor_approvals", rule.getAllowContributorApprovals())
+        .addCheckbox("merge_queue", rule.getMergeQueue())
         .addCheckbox("require_up_to_date", rule.getRequireUpToDate())
         .addCheckbox("require_resolved_threads", rule.getRequireResolvedThreads())
         .addCheckbox("require_linear_history", rule.getRequireLinearHistory())
@@ -191,6 +192,7 @@ public final class SettingsPages {
     form.findChange("require_code_owners", form::has).ifPresent(rule::setRequireCodeOwners);
     form.findChange("allow_contributor_approvals", form::has)
         .ifPresent(rule::setAllowContributorApprovals);
+    form.findChange("merge_queue", form::has).ifPresent(rule::setMergeQueue);
     form.findChange("require_up_to_date", form::has).ifPresent(rule::setRequireUpToDate);
     form.findChange("require_resolved_threads", form::has)
         .ifPresent(rule::setRequireResolvedThreads);

@@ -1,0 +1,148 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Maps;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergeQueueTest {
+  private static final String QUEUE_PREFIX = "gh-readonly-queue/main/";
+
+  private final ReviewFixture fixture;
+
+  MergeQueueTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    fixture.protectMain(
+        Map.of(
+            "merge_queue",
+            true,
+            "required_status_checks",
+            Map.of("strict", true, "contexts", List.of("ci"))));
+  }
+
+  @Test
+  void testsEntriesTogetherAndMergesExactlyTheTestedCommits() {
+    int first = enqueueReview(fixture.replica, "one", "merge");
+    String firstId = awaitQueueCommit(first, "one");
+    int second = enqueueReview(fixture.primary, "two", "squash");
+    String secondId = awaitQueueCommit(second, "one", "two");
+    int third = enqueueReview(fixture.replica, "three", "rebase");
+    String thirdId = awaitQueueCommit(third, "one", "three", "two");
+
+    assertRefused(
+        fixture.tryMerge(fixture.replica, third, Map.of()), 405, "number 3 in the merge queue");
+    assertThat(fixture.tryPush(fixture.replica, "HEAD:refs/heads/" + QUEUE_PREFIX + "x").stderr())
+        .contains("only the merge queue");
+    reportStatus(fixture.primary, thirdId, "failure");
+    reportStatus(fixture.replica, secondId, "failure");
+    reportStatus(fixture.replica, firstId, "success");
+
+    String rebuiltId = awaitQueueCommit(third, "one", "three");
+    assertThat(fixture.git.resolveRevision("origin/main")).isEqualTo(firstId);
+    fixture.awaitText(
+        second, "attention", "in the merge queue, the required status ci reports failure");
+    reportStatus(fixture.primary, rebuiltId, "success");
+    awaitEmptyQueue(rebuiltId);
+  }
+
+  @Test
+  void rebuildsAfterAPushToTheTargetAndDropsRevisedAndConflictingReviews() {
+    int revised = enqueueReview(fixture.replica, "one", "merge");
+    String outdatedId = awaitQueueCommit(revised, "one");
+    fixture.advanceMain("direct", "text");
+    reportStatus(fixture.replica, outdatedId, "success");
+    assertThat(awaitQueueCommit(revised, "direct", "one")).isNotEqualTo(outdatedId);
+    fixture.git.commitFile("one", "revised", "Revise");
+    fixture.push(fixture.replica, "HEAD");
+    awaitEmptyQueue(fixture.git.resolveRevision("main"));
+
+    String winnerId =
+        awaitQueueCommit(enqueueReview(fixture.replica, "two", "merge"), "direct", "two");
+    int conflicting = enqueueReview(fixture.primary, "two", "merge");
+    reportStatus(fixture.replica, winnerId, "success");
+
+    fixture.awaitText(conflicting, "attention", "conflict");
+    awaitEmptyQueue(winnerId);
+  }
+
+  @Test
+  void disconnectedSitesEntryDelaysNobodyAndReturnsWithTheLink() {
+    int remote = enqueueReview(fixture.replica, "one", "merge");
+    String remoteId = awaitQueueCommit(remote, "one");
+    fixture.cluster.cutLinkAndAwaitDetection();
+    reportStatus(fixture.replica, remoteId, "success");
+    fixture.git.run(
+        "remote", "set-url", "origin", fixture.primary.remoteUrl(fixture.asha, fixture.project));
+
+    String localId = awaitQueueCommit(enqueueReview(fixture.primary, "two", "merge"), "two");
+    reportStatus(fixture.primary, localId, "success");
+    awaitEmptyQueue(localId);
+    fixture.cluster.healLink();
+
+    String rebuiltId = awaitQueueCommit(remote, "one", "two");
+    reportStatus(fixture.primary, rebuiltId, "success");
+    awaitEmptyQueue(rebuiltId);
+  }
+
+  /** Opens a review that adds {@code file} and has passed CI by itself. */
+  private int enqueueReview(TestSite site, String file, String method) {
+    int number = fixture.openReview(site, file, file, site.name());
+    reportStatus(site, fixture.git.resolveRevision("HEAD"), "success");
+    site.api(fixture.asha)
+        .put(fixture.formatReviewPath(number, "/auto-merge"), Map.of("merge_method", method));
+    return number;
+  }
+
+  private void reportStatus(TestSite site, String commitId, String state) {
+    site.api(fixture.ben)
+        .post(
+            fixture.project.apiPath("/statuses/" + commitId),
+            Map.of("context", "ci", "state", state));
+  }
+
+  /** Fetches as CI does, until the review's queue branch adds exactly {@code expectedFiles}. */
+  private String awaitQueueCommit(int number, String... expectedFiles) {
+    String glob = "--glob=refs/remotes/origin/%spr-%d-*".formatted(QUEUE_PREFIX, number);
+    String expected = "app.txt\n" + String.join("\n", expectedFiles);
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> {
+              fixture.git.run("fetch", "--prune", "origin");
+              return fixture
+                  .git
+                  .run("rev-parse", glob)
+                  .stdout()
+                  .lines()
+                  .filter(id ->
+                      fixture
+                          .git
+                          .run("ls-tree", "--name-only", id)
+                          .stdout()
+                          .strip()
+                          .equals(expected))
+                  .findFirst();
+            },
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private void awaitEmptyQueue(String expectedTipId) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(
+                    Maps.filterKeys(
+                        fixture.git.listRemoteRefs("origin"), name -> name.contains("/main")))
+                .isEqualTo(Map.of("refs/heads/main", expectedTipId)));
+  }
+}
