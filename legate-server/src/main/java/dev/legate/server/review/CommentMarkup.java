@@ -18,6 +18,9 @@ public final class CommentMarkup {
 
   /** Returns the logins after an {@code @}, outside code and quotations. */
   public static List<String> listMentions(String markdown) {
+    if (!markdown.contains("@")) {
+      return List.of();
+    }
     List<String> mentions = new ArrayList<>();
     Iterator<String> lines = markdown.lines().iterator();
     while (lines.hasNext()) {

@@ -8,10 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.overload.TransferLoad;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -190,6 +192,31 @@ class NodeLifecycleTest {
           .content()
           .doesNotContain("OutOfMemoryError", "logger=Javalin", "Stream closed before write");
     }
+  }
+
+  @Test
+  void proxyingNodeSurvivesManyLargeTransfersWhileAnotherUserPushes(@TempDir Path directory)
+      throws IOException {
+    TestUser developer = cluster.createUser("asha");
+    TestProject project = cluster.createProject(user, developer);
+    StockGit git =
+        StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(user, project));
+    String commitId = git.commitFile("large.bin", createRandomBytes(7 << 20), "Add a large file");
+    git.run("push", "origin", "main");
+    TestNode proxy = findProxyingNode(project);
+
+    try (var pushes = new ContinuousPushes(List.of(proxy), developer, List.of(project))) {
+      var load = new TransferLoad(proxy, user, project);
+      load.fetchOverHttp(commitId);
+      load.fetchOverSsh("main", directory);
+      load.readContents("large.bin");
+      load.postLargeJson(HEAP_MEBIBYTES * 15_000);
+      load.transferLfsObject();
+      pushes.awaitProgress();
+      pushes.stopAndVerify(List.of(proxy));
+    }
+
+    assertThat(cluster.nodes()).allMatch(node -> cluster.process(node).isRunning());
   }
 
   @Test

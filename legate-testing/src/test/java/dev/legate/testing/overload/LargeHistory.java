@@ -2,6 +2,7 @@ package dev.legate.testing.overload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.common.base.Strings;
@@ -24,6 +25,9 @@ final class LargeHistory {
   /** Every branch has this path. */
   static final String PATH = "README.md";
 
+  /** A directory of the branch {@code paths} that has a README. */
+  static final String README_DIRECTORY = PATH + ("/" + "0".repeat(30)).repeat(9);
+
   /** Multiplies the numbers of large files and commits. */
   private static final int SCALE = Integer.getInteger("overload.scale", 1);
 
@@ -37,16 +41,23 @@ final class LargeHistory {
 
   private final SmartHttpClient remote;
   final ObjectId base;
+  private final ObjectId file;
+  private ObjectId annotatedTag;
   private PackBuilder pack = PackBuilder.createCompressing();
 
-  /** Pushes the branches, and {@code main} as their parent. */
+  /** Pushes {@code main}, the parent of all branches. */
   LargeHistory(SmartHttpClient remote) throws IOException {
     this.remote = remote;
-    ObjectId file = addBlob("a\n\nb\n");
-    ObjectId root = addRoot(FileMode.REGULAR_FILE, file);
-    base = addCommit(root, List.of(), "Start");
-    pushRefs(List.of("main"), base);
+    file = addBlob("a\n\nb\n");
+    base = addCommit(addRoot(FileMode.REGULAR_FILE, file), List.of(), "Start");
+    pushRef("refs/heads/main", base);
+  }
 
+  ObjectId getAnnotatedTag() {
+    return annotatedTag;
+  }
+
+  void pushLargeBranches() throws IOException {
     byte[] binary = new byte[7 << 20];
     new Random(1).nextBytes(binary);
     pushBranch("small", FileMode.REGULAR_FILE, addBlob("c\n"));
@@ -60,7 +71,10 @@ final class LargeHistory {
         addTree(4 * SCALE, 3, FileMode.REGULAR_FILE, addBlob("x".repeat(MAX_TEXT_BYTES))));
     pushBranch(
         "wide", FileMode.TREE, addTree(MAX_OBJECT_BYTES / 34, 6, FileMode.REGULAR_FILE, file));
-    pushBranch("paths", FileMode.TREE, nestTree(root, /* depth= */ 9, /* width= */ 10));
+    pushBranch(
+        "paths",
+        FileMode.TREE,
+        nestTree(addRoot(FileMode.REGULAR_FILE, file), /* depth= */ 9, /* width= */ 10));
     pushBranch(
         "deep",
         FileMode.TREE,
@@ -68,16 +82,32 @@ final class LargeHistory {
             addTree(20_000, 6, FileMode.REGULAR_FILE, file), /* depth= */ 500, /* width= */ 1));
     pushCommits("messages", 2 * SCALE, "x".repeat(MAX_OBJECT_BYTES));
     pushCommits("commits", 300 * SCALE, "x".repeat(10_000));
-    for (int start = 0; start < 10_000; start += 1000) {
-      pushRefs(
-          IntStream.range(start, start + 1000).mapToObj("many/%0200d"::formatted).toList(), base);
-    }
+    annotatedTag =
+        pack.addObject(
+            OBJ_TAG,
+            "object %s\ntype commit\ntag long\ntagger A <a@example.com> 1 +0000\n\n%s"
+                .formatted(base.name(), "x".repeat(MAX_OBJECT_BYTES))
+                .getBytes(UTF_8));
+    pushRef("refs/tags/long", annotatedTag);
+  }
+
+  /** Creates 1,000 branches with long names in one push. */
+  static void pushManyBranches(SmartHttpClient remote, String prefix, ObjectId tip)
+      throws IOException {
+    List<RefCommand> commands =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                index -> RefCommand.create("refs/heads/%s%0200d".formatted(prefix, index), tip))
+            .toList();
+    remote
+        .push(commands, /* isAtomic= */ false, new PackBuilder().build(), List.of())
+        .requireAcknowledged();
   }
 
   private void pushBranch(String name, FileMode mode, ObjectId content) throws IOException {
     contentIds.put(name, content);
     tips.put(name, addCommit(addRoot(mode, content), List.of(base), name));
-    pushRefs(List.of(name), tips.get(name));
+    pushRef("refs/heads/" + name, tips.get(name));
   }
 
   private void pushCommits(String name, int count, String message) throws IOException {
@@ -88,13 +118,11 @@ final class LargeHistory {
       tip = addCommit(root, List.of(tip), message);
     }
     tips.put(name, tip);
-    pushRefs(List.of(name), tip);
+    pushRef("refs/heads/" + name, tip);
   }
 
-  private void pushRefs(List<String> branches, ObjectId tip) throws IOException {
-    List<RefCommand> commands =
-        branches.stream().map(name -> RefCommand.create("refs/heads/" + name, tip)).toList();
-    remote.push(commands, /* isAtomic= */ false, pack.build(), List.of()).requireAcknowledged();
+  private void pushRef(String name, ObjectId id) throws IOException {
+    remote.push(RefCommand.create(name, id), pack.build()).requireAcknowledged();
     pack = PackBuilder.createCompressing();
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Suppliers;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Route;
 import dev.legate.testing.client.SmartHttpClient;
@@ -19,42 +21,50 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /** Calls routes as one user, and discards the responses. */
 final class LoadClient implements AutoCloseable {
   /** The status of a response that the server aborted, as it must if it fails after the headers. */
   static final int ABORTED = 499;
 
+  private static final int CLIENT_COUNT = Integer.getInteger("overload.clients", 16);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final HttpClient http = SmartHttpClient.createHttpClient();
   private final RestClient api;
-  private final String cookie;
-  private final String csrfToken;
+  private final Supplier<List<String>> sessionHeaders;
 
   record Reply(int status, String prefix) {
-    /** Returns whether the request was valid: it succeeded, or read until it lacked memory. */
-    boolean showsWork() {
-      return status < 400 || prefix.contains("has no memory");
+    boolean isTransientFailure() {
+      return status == 429 || status == 503 || prefix.contains("has no memory");
     }
   }
 
   LoadClient(TestNode node, TestUser user) {
     api = node.api(user);
-    var session = new WebSession(node.url());
-    cookie =
-        session
-            .post("/login", Map.of("token", user.token()))
-            .headers()
-            .firstValue("Set-Cookie")
-            .orElseThrow()
-            .replaceFirst(";.*", "");
-    csrfToken = session.readCsrfToken("/projects");
+    sessionHeaders = Suppliers.memoize(() -> signIn(node, user));
   }
 
-  Reply sendCall(RouteCases.Call call) {
-    return sendRequest(createRequest(call));
+  @CanIgnoreReturnValue
+  static <T> List<T> runClients(Supplier<T> client) {
+    return runConcurrently(CLIENT_COUNT, client);
+  }
+
+  @CanIgnoreReturnValue
+  static <T> List<T> runConcurrently(int count, Supplier<T> client) {
+    return Collections.nCopies(count, client).stream()
+        .gather(Gatherers.mapConcurrent(count, Supplier::get))
+        .toList();
+  }
+
+  List<Reply> sendCall(RouteCases.Call call, boolean concurrently) {
+    HttpRequest request = createRequest(call);
+    return runConcurrently(concurrently ? CLIENT_COUNT : 1, () -> sendRequest(request));
   }
 
   Reply sendBytes(String method, String target, String contentType, byte[] body) {
@@ -85,19 +95,54 @@ final class LoadClient implements AutoCloseable {
     http.shutdownNow();
   }
 
+  /** Returns the names and values of the headers of a new session. */
+  private static List<String> signIn(TestNode node, TestUser user) {
+    var session = new WebSession(node.url());
+    String cookie =
+        session
+            .post("/login", Map.of("token", user.token()))
+            .headers()
+            .firstValue("Set-Cookie")
+            .orElseThrow()
+            .replaceFirst(";.*", "");
+    return List.of(
+        "Cookie",
+        cookie,
+        "X-CSRF-Token",
+        session.readCsrfToken("/projects"),
+        "X-Requested-With",
+        "fetch");
+  }
+
   private HttpRequest createRequest(RouteCases.Call call) {
-    String method = call.route().method().name();
-    String body =
-        call.route().client() == Route.Client.BROWSER
-            ? call.body().entrySet().stream()
-                .map(field -> field.getKey() + "=" + RestClient.encode(field.getValue().toString()))
-                .collect(joining("&"))
-            : JSON.valueToTree(call.body()).toString();
-    return api.newRequest(call.target())
-        .setHeader("Accept", "application/vnd.github." + call.accept())
-        .headers("Cookie", cookie, "X-CSRF-Token", csrfToken, "X-Requested-With", "fetch")
+    Route route = call.route();
+    HttpRequest.Builder request =
+        api.newRequest(call.target())
+            .setHeader("Accept", "application/vnd.github." + call.accept());
+    if (route.client() == Route.Client.BROWSER) {
+      request.headers(sessionHeaders.get().toArray(String[]::new));
+    } else if (route.path().endsWith("-pack")) {
+      request.setHeader(
+          "Content-Type", route.path().replaceFirst(".*/", "application/x-") + "-request");
+    }
+    String method = route.method().name();
+    return request
         .method(
-            method, method.equals("GET") ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
+            method,
+            method.equals("GET")
+                ? BodyPublishers.noBody()
+                : BodyPublishers.ofString(encodeBody(call)))
         .build();
+  }
+
+  private static String encodeBody(RouteCases.Call call) {
+    if (!(call.body() instanceof Map<?, ?> fields)) {
+      return call.body().toString();
+    }
+    return call.route().client() == Route.Client.BROWSER
+        ? fields.entrySet().stream()
+            .map(field -> field.getKey() + "=" + RestClient.encode(field.getValue().toString()))
+            .collect(joining("&"))
+        : JSON.valueToTree(fields).toString();
   }
 }

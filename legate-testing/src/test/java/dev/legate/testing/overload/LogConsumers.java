@@ -1,32 +1,164 @@
 package dev.legate.testing.overload;
 
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestException;
 import dev.legate.cluster.RecordListener;
 import dev.legate.core.review.ReviewFeed;
+import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.function.Executable;
 
-/** Finds the code that reads the records of a project's log. */
-final class LogConsumers {
-  private LogConsumers() {}
-
+/** Finds the code that reads the records of a project's log, and checks that it keeps up. */
+record LogConsumers(TestCluster cluster, LargeProject large, Set<String> deliveredEvents) {
   /** Returns the packages, without their common prefix, that use the log or listen for records. */
   static Set<String> listPackages() {
     return new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("dev.legate.server", "dev.legate.federation")
             .stream()
-            .filter(type ->
-                type.getDirectDependenciesFromSelf().stream()
-                    .map(Dependency::getTargetClass)
-                    .anyMatch(target ->
-                        Stream.of(RecordListener.class, LoggedRecord.class, ReviewFeed.class)
-                            .anyMatch(target::isEquivalentTo)))
+            .filter(LogConsumers::readsRecords)
             .map(type -> type.getPackageName().replace("dev.legate.", ""))
             .collect(Collectors.toSet());
+  }
+
+  /** Returns the check of each package. */
+  Map<String, Executable> listChecks() {
+    return Map.ofEntries(
+        entry("federation.stream", cluster::awaitConvergence),
+        entry("federation.site", this::checkForwardedPush),
+        entry("federation.write", this::checkForwardedPush),
+        entry("federation.placement", this::checkLeasePlacement),
+        entry("federation.admin", this::checkVerification),
+        entry("server.git", this::checkRefListing),
+        entry("server.catalog", this::checkDeletionNotices),
+        entry("server.audit", this::checkFlaggedWrite),
+        entry("server.search", this::checkSearch),
+        entry("server.webhook", this::checkWebhooks));
+  }
+
+  private static boolean readsRecords(JavaClass type) {
+    return type.getDirectDependenciesFromSelf().stream()
+            .map(Dependency::getTargetClass)
+            .anyMatch(target ->
+                Stream.of(RecordListener.class, LoggedRecord.class, ReviewFeed.class)
+                    .anyMatch(target::isEquivalentTo))
+        || type.getMethodCallsFromSelf().stream()
+            .anyMatch(call ->
+                call.getTargetOwner().isEquivalentTo(LogView.class)
+                    && call.getName().startsWith("scan"));
+  }
+
+  /** The replica answers once it has applied the primary's record. */
+  private void checkForwardedPush() throws IOException {
+    cluster
+        .replica()
+        .smartHttp(large.owner, large.project)
+        .push(
+            RefCommand.create("refs/tags/" + UUID.randomUUID(), large.history.base),
+            new PackBuilder().build())
+        .requireAcknowledged();
+  }
+
+  private void checkLeasePlacement() {
+    var branch = new TrackedBranch(large.owner, large.project, "many");
+    getApi()
+        .post(
+            large.project.legateApiPath("/leases/pin"),
+            Map.of("scope", branch.ref(), "site", "bangalore"));
+    waitUntilAsserted(() -> assertThat(branch.getOwner(cluster.replica())).isEqualTo("bangalore"));
+  }
+
+  private void checkVerification() {
+    waitUntilAsserted(() ->
+        assertThat(getApi().post("/api/legate/v1/sites/bangalore/verify", null))
+            .filteredOn(result -> result.path("project").asText().equals(large.project.fullName()))
+            .extracting(result -> result.path("result").asText())
+            .containsExactly("equal"));
+  }
+
+  /** The first listing is cached, and the second is derived from it and the log. */
+  private void checkRefListing() throws IOException {
+    SmartHttpClient remote = cluster.primary().smartHttp(large.owner, large.project);
+    int refCount = remote.listRefsForPush().size();
+    LargeHistory.pushManyBranches(remote, "frankfurt/many/", large.history.base);
+    assertThat(remote.listRefsForPush()).hasSize(refCount + 1000);
+  }
+
+  private void checkDeletionNotices() throws IOException {
+    TestProject project = cluster.createProjectWithMain(large.owner);
+    pushLateAtReplica(
+        cluster.replica().smartHttp(large.owner, project),
+        () -> getApi().delete(project.apiPath("")));
+    waitUntilAsserted(() ->
+        assertThat(cluster.primary().api(large.owner).get("/api/legate/v1/rescue-notices"))
+            .isNotEmpty());
+  }
+
+  /** The checker reaches this write only after all earlier records of the large project. */
+  private void checkFlaggedWrite() throws IOException {
+    var user = cluster.createUser("leaver");
+    getApi().put(large.project.apiPath("/collaborators/" + user.login()), null);
+    pushLateAtReplica(
+        cluster.replica().smartHttp(user, large.project),
+        () -> getApi().put("/api/v3/users/" + user.login() + "/suspended", null));
+    waitUntilAsserted(() ->
+        assertThat(getApi().get("/api/legate/v1/audit-log?flagged=true&actor=" + user.login()))
+            .isNotEmpty());
+  }
+
+  private void checkSearch() {
+    waitUntilAsserted(() ->
+        assertThat(getApi().get("/api/v3/search/issues?q=lorem").path("total_count").asInt())
+            .isEqualTo(large.reviewNumbers.size()));
+  }
+
+  private void checkWebhooks() {
+    waitUntilAsserted(
+        () -> assertThat(deliveredEvents).contains("push", "pull_request", "pull_request_review"));
+  }
+
+  /** Pushes a large record during a cut that hides {@code primaryChange} from the replica. */
+  private void pushLateAtReplica(SmartHttpClient remote, Runnable primaryChange)
+      throws IOException {
+    cluster.awaitConvergence();
+    ObjectId tip = remote.listRefs("refs/heads/main").get("refs/heads/main");
+    cluster.cutLinkAndAwaitDetection();
+    primaryChange.run();
+    LargeHistory.pushManyBranches(remote, "bangalore/", tip);
+    cluster.healLink();
+    cluster.awaitConvergence();
+  }
+
+  private RestClient getApi() {
+    return cluster.primary().api(cluster.admin());
+  }
+
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(RestException.class)
+        .untilAsserted(assertion);
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.testing.overload;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.io.Resources;
 import dev.legate.server.http.Route;
@@ -29,89 +30,77 @@ final class RouteCases {
           Map.entry("line", 1));
 
   private static final Pattern PARAMETER = Pattern.compile("[{<]\\w+[}>]");
-  private static final String CASES_FILE = "route-cases.yaml";
 
-  /** One request. */
-  record Call(Route route, String target, String accept, Map<String, Object> body) {
+  /** One request. Its body is a map of fields, or a text to send as it is. */
+  record Call(Route route, String target, String accept, Object body) {
     @Override
     public String toString() {
       return "%s %s (%s)".formatted(route.method().name(), target, accept);
     }
   }
 
-  /** An entry of {@link #CASES_FILE}, which explains the fields. */
+  /** An entry of {@code route-cases.yaml}, which explains the fields. */
   record Case(
-      String routes,
+      Pattern routes,
       Map<String, List<String>> parameters,
       String query,
       List<String> accept,
       Map<String, Object> body,
-      Boolean mayFail) {}
+      String rawBody,
+      List<String> requires,
+      List<String> sites,
+      Boolean administrator,
+      Integer order,
+      String refusal) {}
 
   private final List<Case> cases;
-  private final Map<String, List<String>> variables;
 
-  /** {@code variables} has the values that a case can name with a dollar sign. */
-  RouteCases(Map<String, List<String>> variables) throws IOException {
-    this.variables = variables;
-    cases =
-        List.of(
-            new YAMLMapper()
-                .readValue(
-                    Resources.toByteArray(Resources.getResource(RouteCases.class, CASES_FILE)),
-                    Case[].class));
+  RouteCases() throws IOException {
+    cases = readYaml("route-cases.yaml", new TypeReference<>() {});
+  }
+
+  static <T> T readYaml(String name, TypeReference<T> type) throws IOException {
+    return new YAMLMapper()
+        .readValue(Resources.toByteArray(Resources.getResource(RouteCases.class, name)), type);
   }
 
   static String describeRoute(Route route) {
     return route.method().name() + " " + route.path();
   }
 
-  boolean mayFail(Route route) {
-    return findValue(route, Case::mayFail).orElse(false);
-  }
-
-  List<Call> listCalls(Route route) {
-    Map<String, Object> body = new HashMap<>(BODY);
-    findValue(route, Case::body).ifPresent(body::putAll);
-    body.replaceAll(
-        (_, value) -> value instanceof String text ? resolveValue(text).getFirst() : value);
+  List<Call> listCalls(Route route, RouteVariables variables) {
+    findValue(route, Case::requires).orElse(List.of()).forEach(variables::getResource);
+    Map<String, Object> fields = new HashMap<>(BODY);
+    findValue(route, Case::body).ifPresent(fields::putAll);
+    Object body = variables.expandJson(this.<Object>findValue(route, Case::rawBody).orElse(fields));
     String template = route.path() + "?per_page=100&" + findValue(route, Case::query).orElse("");
     List<Call> calls = new ArrayList<>();
     for (String accept : findValue(route, Case::accept).orElse(List.of("json"))) {
-      expandParameters(route, template)
+      expandParameters(route, template, variables)
           .forEach(target -> calls.add(new Call(route, target, accept, body)));
     }
     return calls;
   }
 
-  private Stream<String> expandParameters(Route route, String template) {
+  <T> Optional<T> findValue(Route route, Function<Case, T> field) {
+    return cases.stream()
+        .filter(entry -> entry.routes().matcher(describeRoute(route)).find())
+        .map(field)
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  private Stream<String> expandParameters(Route route, String template, RouteVariables variables) {
     Matcher parameter = PARAMETER.matcher(template);
     if (!parameter.find()) {
-      return Stream.of(template);
+      return variables.expandText(template).stream();
     }
     String name = template.substring(parameter.start() + 1, parameter.end() - 1);
     return findValue(
             route, entry -> entry.parameters() == null ? null : entry.parameters().get(name))
         .orElse(List.of())
         .stream()
-        .flatMap(value -> resolveValue(value).stream())
-        .flatMap(value -> expandParameters(route, template.replace(parameter.group(), value)));
-  }
-
-  private List<String> resolveValue(String value) {
-    Matcher variable = Pattern.compile("[$](\\w+)").matcher(value);
-    return variable.find()
-        ? variables.get(variable.group(1)).stream()
-            .map(text -> value.replace(variable.group(), text))
-            .toList()
-        : List.of(value);
-  }
-
-  private <T> Optional<T> findValue(Route route, Function<Case, T> field) {
-    return cases.stream()
-        .filter(entry -> Pattern.compile(entry.routes()).matcher(describeRoute(route)).find())
-        .map(field)
-        .filter(Objects::nonNull)
-        .findFirst();
+        .flatMap(value ->
+            expandParameters(route, template.replace(parameter.group(), value), variables));
   }
 }

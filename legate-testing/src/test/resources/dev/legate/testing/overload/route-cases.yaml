@@ -1,50 +1,137 @@
-# How OverloadTest calls each route. For each field and each parameter, the first entry counts whose
-# regular expression "routes" is found in "METHOD PATH".
+# How OverloadTest calls each route. One request to each route must succeed. For each field and each
+# parameter, the first entry counts whose regular expression "routes" is found in "METHOD PATH".
 #
-#   parameters  values for the parameters of the path and the query; $NAME stands for large values
-#   query       appended to the path
-#   accept      GitHub's media types
-#   body        fields of the JSON or the form, in addition to a long body and a title
-#   mayFail     no request needs to succeed; say why
+#   parameters     values for the parameters of the path and the query
+#   query          appended to the path
+#   accept         GitHub's media types
+#   body           fields of the JSON or the form, in addition to a long body and a title
+#   rawBody        a text to send instead of the fields
+#   requires       entries of route-resources.yaml to create first
+#   sites          where the requests are sent
+#   administrator  whether a site administrator sends them
+#   order          routes with a lower number are called first
+#   refusal        the exact refusal that counts as success
+#
+# $NAME stands for the values in LargeProject, and $NAME.FIELD for a field of a resource.
 
-# Writes that would remove what the test uses. Each changes one row of a fixed size.
-- routes: ^DELETE .*\{repo}$|/transfer$|/rename$|/branches/delete$|settings/(delete|archive)$
-  parameters: {repo: [absent]}
-  mayFail: true
-- routes: ^(?!GET).*(/(admin|orgs|users|user|authorizations|local-suspensions|deleted-repos|nodes|sites|recovery|lease-defaults|collaborators|organizations|project-moves)\b| /(login|logout|new|settings)|v1/repos$)
-  parameters: {org: [absent], username: [absent], site: [absent], node: [absent]}
-  body: {restoresSinceBackup: invalid, restores_since_backup: invalid}
-  mayFail: true
+# Sites and nodes. A site of one node has no other to add or keep; NodeCommandTest changes nodes.
+- routes: ^POST .*/v1/nodes
+  body: {name: bangalore-1, host: 127.0.0.1, rpc_port: $replicaPort, raft_port: 1}
+  parameters: {node: [bangalore-1]}
+  sites: [bangalore]
+  refusal: is already in the site
+- routes: ^DELETE .*/v1/nodes/
+  refusal: is the last node of the site
+- routes: ^PUT .*/sites/\{site}$
+  body: {addresses: {bangalore-1: "127.0.0.1:$replicaPort"}}
+  order: 4
+- routes: /recovery$
+  sites: [bangalore]
+  order: 5
+- routes: /retire$
+  body: {confirm: bangalore}
+  order: 6
+- routes: /project-moves$
+  body: {project_id: $project.id, shard: 1}
+- routes: /backups/.*/files/
+  query: kind=lfs&project=$project.id&size=$lfsSize
+- routes: /metrics$|/outbox/resume$
+  administrator: true
 
-# Settings of a project and single rows, whose cost does not depend on the project's content.
-- routes: ^(?!GET).*(/settings|/leases/|/protection$|/topics$|/number-reserves|/review-numbers|/outbox/|/labels|/attention|/requested_reviewers|/hooks)
-  parameters: {id: ["1"], hook: ["1"]}
-  mayFail: true
-- routes: /(keys|authorizations|teams?|drafts|draft/comments|reviews|deliveries|git/tags)/\{(?!number)|\{org}/hooks/|admin/hooks/|/lfs/locks|/labels/|/-/assets/|/protection$
-  mayFail: true
+# Accounts and credentials.
+- routes: ^POST .*/admin/(users|organizations)$
+  body: {login: $unique, admin: $user}
+- routes: admin/users/\{username}/keys/
+  parameters: {username: [admin]}
+- routes: (user|username}| /settings)/keys/\{id}
+  parameters: {id: [$key.id]}
+- routes: ^POST .*/keys$
+  body: {key: $publicKey}
+- routes: \{username}/authorizations/
+  parameters: {id: [$userToken.id]}
+- routes: /(authorizations|tokens)/
+  parameters: {id: [$token.id]}
+- routes: /tokens$
+  body: {scope: repo, lifetime_days: 1}
+- routes: ^POST /login$
+  body: {token: $token.token}
+- routes: ^POST /login/link$
+  body: {code: $signInCode}
+- routes: /members(hips)?/\{username}
+  parameters: {username: [$newUser.login]}
+  requires: [teamMember]
+- routes: ^(?!GET).*\{username}
+  parameters: {username: [$newUser.login]}
 
-# The other tests of the class send these the bodies of their protocols.
-- routes: /git-(upload|receive)-pack$|/lfs/objects/
-  parameters: {oid: ["0"], size: ["1"]}
-  mayFail: true
+# Projects and their settings.
+- routes: ^POST (.*/(repos|teams)|/new)$
+  body: {name: $unique, owner: large}
+- routes: ^DELETE .*\{repo}$|/transfer$|/settings(/delete|/archive)?$
+  parameters: {repo: [$newProject.name]}
+  body: {new_owner: $user, confirmation: large/$unique, name: $unique, default_branch: main}
+- routes: /deleted-repos/
+  parameters: {id: [$newProject.id]}
+  requires: [deletion]
+- routes: /settings/members$
+  body: {name: $user, permission: read}
+- routes: ^PUT .*/topics$
+  body: {names: [a]}
+- routes: ^POST .*/settings/protection$
+  body: {pattern: $unique}
+- routes: /settings/protection/|^(GET|DELETE) .*/branches/.*/protection$
+  parameters: {branch: [$unique]}
+  body: {pattern: $unique}
+  requires: [protection]
+- routes: ^PUT .*/protection$|/rename$|/branches/delete$
+  parameters: {branch: [$unique]}
+  body: {branch: $unique, new_name: $unique-renamed, sha: $tip}
+  requires: [source]
+- routes: /leases/(grant|recall|pin|unpin)$|^PUT .*/lease-defaults$
+  body: {scope: refs/heads/$unique, site: bangalore}
+- routes: ^DELETE .*/lease-defaults$
+  query: scope=refs/heads/$unique
+  requires: [leaseDefault]
+- routes: /review-numbers/skip$|/number-reserves/
+  body: {through: 100000, count: 1000}
+- routes: \{org}/hooks/
+  parameters: {id: [$organizationHook.id]}
+- routes: ^DELETE .*/hooks/|hooks/\{hook}/delete$|^POST .*hooks/\{hook}$
+  parameters: {id: [$hook.id], hook: [$hook.id]}
+- routes: ^POST .*/hooks$ # They fill the limit.
+  parameters: {repo: [$newProject.name]}
+  order: 4
+- routes: ^POST .*/hooks(/\{hook})?$
+  body: {url: $webhookUrl/$unique, event: delete, config: {url: $webhookUrl/$unique}, active: false}
+- routes: /hooks/
+  parameters: {id: [$hookId]}
+
+# Git and LFS. TransferLoad sends these routes their large bodies.
+- routes: /git-(upload|receive)-pack$
+  rawBody: "0000"
 - routes: /info/refs$
   query: service={service}
   parameters: {service: [git-upload-pack, git-receive-pack]}
+- routes: /lfs/objects/batch$
+  body: {operation: download, objects: [{oid: $lfsId, size: $lfsSize}]}
+- routes: ^PUT .*/lfs/objects/
+  parameters: {oid: [ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb], size: ["1"]}
+  rawBody: a
+- routes: /lfs/locks
+  refusal: locking
 
-# After the first merge the other reviews conflict with it, which takes a merge to find out.
-- routes: ^(?!GET).*(merge|/rebase|/revert|/cherry-pick|/update-branch|/suggestions|/apply)|GET .*/merge$
-  mayFail: true
-
-- routes: ^(PUT|DELETE) .*/contents/
-  parameters: {path: [new-file]}
+# Files, refs, statuses and releases.
+- routes: ^PUT .*/contents/
+  parameters: {path: [$unique]}
   body: {message: Add a file, content: YQ==, branch: paths}
-  mayFail: true # The branch has more paths than one request may hold.
-- routes: /contents
+- routes: ^DELETE .*/contents/
+  parameters: {path: [new-file]}
+  body: {message: Delete a file, sha: $file.content.sha, branch: $unique-target}
+- routes: ^GET .*/contents
   query: ref={ref}
   accept: [json, raw]
 - routes: /readme/
   query: ref={ref}
-  mayFail: true # The large directories are searched, and have no README.
+  parameters: {path: [README.md, $readmeDirectory]}
 - routes: /graphql$
   body:
     query: >-
@@ -52,6 +139,8 @@
       body comments(first: 100) { nodes { body } } reviews(first: 100) { nodes { body } } } } } }
 - routes: /git/blobs/
   parameters: {sha: [$content]}
+- routes: /git/tags/
+  parameters: {sha: [$annotatedTag]}
 - routes: /git/trees/
   query: recursive=1
 - routes: ^(?!GET).*/git/refs
@@ -63,49 +152,85 @@
   parameters: {ref: [heads]}
 - routes: ^POST .*/check-runs$
   body: {name: ci, head_sha: $tip}
-# A tag has one release, and the test knows no IDs.
-- routes: ^POST .*/releases$|/releases/|/check-runs/
-  parameters: {tag: [v1]}
-  body: {tag_name: v1}
-  mayFail: true
+- routes: /check-runs/
+  parameters: {id: [$checkRun.id]}
+- routes: ^POST .*/releases$
+  body: {tag_name: $unique}
+  requires: []
+- routes: /releases
+  parameters: {id: [$release.id], tag: [$release.tag_name]}
+  requires: [release]
 - routes: ^POST .*/statuses/
   body: {state: success}
-- routes: ^POST .*/pulls$
-  body: {head: commits, source: commits, base: wide, target: paths}
 - routes: ^GET /api/v3/.*(/commits/<ref>|<range>|pulls/\{number})$
   accept: [json, diff, patch]
 - routes: /file-diff$
-  query: path=README.md&base={base}&head={head}
-  parameters: {base: [$base], head: [$lines]}
-- routes: /search/|v1/reviews$|^GET (/\{owner}/\{repo})?/pulls$
-  query: q=lorem
+  query: path=README.md&base=$base&head=$lines
 - routes: /ref-history$|/leases/explain$
   query: ref=refs/heads/main&scope=refs/heads/main
+
+# Reviews. A merge of a large one is computed and then blocked; the replica forwards it.
+- routes: /merge(-stack)?$|/update-branch$
+  parameters: {number: [$review, $newReview.number]}
+- routes: ^PUT .*\{number}/merge$
+  sites: [frankfurt, bangalore]
+- routes: ^GET .*\{number}/merge$
+  requires: [merge]
+- routes: /suggestions$|/apply$
+  parameters: {number: [$newReview.number], id: [$suggestion.id]}
+  body: {comment_ids: [$suggestion.id], expected_body: $suggestion.body}
+- routes: ^POST .*/pulls$
+  body: {head: commits, source: commits, base: markup, target: paths}
+- routes: /search/|v1/reviews$|^GET (/\{owner}/\{repo})?/pulls$
+  query: q=lorem
 - routes: /revisions/
   parameters: {revision: ["1"]}
 - routes: /edit$
   body: {target: main}
-- routes: /backups/.*/files/
-  parameters: {sha256: ["0"]}
-  mayFail: true # It copies one file, as an LFS download does.
-- routes: /hooks/
-  parameters: {id: [$hook]}
-- routes: ^DELETE .*comments/\{id}|comments/\{id}/delete
-  parameters: {id: ["1"]}
-  mayFail: true # Other routes need the comments.
+- routes: \{number}/(.*\{id}|labels|attention) # They concern no file of the review.
+  parameters: {number: [$conversation]}
+- routes: /attention
+  parameters: {login: [$user]}
+  body: {login: $user}
+- routes: /labels
+  body: {labels: [a]}
+  requires: [label]
+- routes: /dismissals$
+  parameters: {id: [$veto.id]}
+- routes: \{number}/reviews/\{id}/events$|^DELETE .*\{number}/reviews/\{id}$
+  parameters: {id: [$pull.id]}
+  body: {event: COMMENT}
+  requires: [draft]
+- routes: \{number}/reviews/\{id}
+  parameters: {id: [$summary.id]}
+- routes: /(drafts|draft/comments)/\{id}
+  parameters: {id: [$draft.id]}
 - routes: issues/comments/
-  parameters: {id: [$comment]}
+  parameters: {id: [$comment.id]}
 - routes: (comments|threads)/\{id}
-  parameters: {id: [$inlineComment]}
+  parameters: {id: [$inlineComment.id]}
 
-- routes: ""
+- routes: ^GET
+  order: 0
+- routes: ^DELETE|merge
+  order: 3
+- routes: ^POST
+  order: 1
+- routes: .
+  order: 2
+  sites: [frankfurt]
   parameters:
     owner: [large]
     org: [large]
+    org_id: [$project.owner.id]
     login: [large]
     repo: [project]
     username: [$user]
+    team_slug: [$team.slug]
+    team_id: [$team.id]
     site: [bangalore]
+    shard: ["1"]
+    node: [frankfurt-1]
     number: [$review]
     ref: [$branch]
     branch: [$branch]
@@ -114,14 +239,10 @@
     range: [main...$branch]
     location: [$branch, $branch/README.md]
     path: [README.md]
-    hook: [$hook]
-    id: ["1"]
-    delivery: ["1"]
-    delivery_id: ["1"]
-    name: [a]
-    team_slug: [a]
-    org_id: ["1"]
-    team_id: ["1"]
+    oid: [$lfsId]
+    sha256: [$lfsId]
+    hook: [$hookId]
+    delivery: [$deliveries.0.id]
+    delivery_id: [$deliveries.0.id]
+    name: [a, css/base.css]
     version: ["1"]
-    shard: ["1"]
-    node: [frankfurt-1]
