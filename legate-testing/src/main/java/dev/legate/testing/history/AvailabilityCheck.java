@@ -1,5 +1,7 @@
 package dev.legate.testing.history;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Splitter;
@@ -22,8 +24,8 @@ final class AvailabilityCheck extends Check {
 
   private final LeaseMoves moves;
 
-  /** An atomic push borrows leases if its refs have different owners. */
-  private final Map<ProjectKey<String>, Operation<?>> firstBorrowerByRef = new HashMap<>();
+  /** An atomic push borrows leases if its refs have different owners, unless it is refused. */
+  private final Table<String, String, Operation<?>> firstBorrowerByProjectAndRef = HashBasedTable.create();
 
   AvailabilityCheck(History history) {
     super(history);
@@ -33,7 +35,7 @@ final class AvailabilityCheck extends Check {
   @Override
   void run() {
     history.selectAll(Push.class).stream()
-        .filter(push -> push.action().changes().size() > 1)
+        .filter(push -> push.action().changes().size() > 1 && !push.wasRefused())
         .sorted(comparingLong(Operation::startNanos))
         .forEachOrdered(this::recordLoans);
     history.operations().stream()
@@ -49,7 +51,7 @@ final class AvailabilityCheck extends Check {
     List<String> refs = push.action().changes().stream().map(RefChange::ref).toList();
     String site = Splitter.on('/').splitToList(refs.getFirst()).get(2);
     if (!refs.stream().allMatch(ref -> isOwnedBySite(ref, site, push))) {
-      refs.forEach(ref -> firstBorrowerByRef.putIfAbsent(push.qualify(ref), push));
+      refs.forEach(ref -> firstBorrowerByProjectAndRef.row(push.project()).putIfAbsent(ref, push));
     }
   }
 
@@ -81,11 +83,10 @@ final class AvailabilityCheck extends Check {
     };
   }
 
-  private boolean mayBeOnLoan(String scope, Operation<?> write) {
-    Operation<?> borrower = firstBorrowerByRef.get(write.qualify(scope));
-    int parentLength = scope.lastIndexOf('/');
-    return (borrower != null && !write.endedBefore(borrower))
-        || (parentLength > 0 && mayBeOnLoan(scope.substring(0, parentLength), write));
+  /** A creation also needs the leases of the names above and below {@code ref}. */
+  private boolean mayBeOnLoan(String ref, Operation<?> write) {
+    return firstBorrowerByProjectAndRef.row(write.project()).entrySet().stream()
+        .anyMatch(loan -> LeaseMoves.overlaps(loan.getKey(), ref) && !write.endedBefore(loan.getValue()));
   }
 
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {

@@ -29,11 +29,15 @@ final class LeaseMoves {
             || scope.endsWith("-"));
   }
 
+  static boolean overlaps(String first, String second) {
+    return covers(first, second) || covers(second, first);
+  }
+
   /** Returns the moves that may have changed the owner of {@code name}, or of a name below it. */
   Stream<Operation<MoveLease>> streamUnrefusedMoves(String project, String name) {
     return movesByProjectAndScope.row(project).entrySet().stream()
         .filter(entry ->
-            covers(entry.getKey(), name) || covers(/* scope= */ name, /* name= */ entry.getKey()))
+            overlaps(entry.getKey(), name))
         .flatMap(entry -> entry.getValue().stream())
         .filter(move -> !move.wasRefused());
   }

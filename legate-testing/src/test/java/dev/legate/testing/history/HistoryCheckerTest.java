@@ -396,6 +396,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void onlyAnAtomicPushThatWasNotRefusedExcusesABorrowedBranch() {
+    String ref = "refs/heads/bangalore/topic";
+    for (Outcome outcome : List.of(Outcome.REFUSED, Outcome.UNKNOWN)) {
+      history.add(PRIMARY, createPush(CREATE_A, new RefChange(ref + "/nested", ABSENT, "b")), outcome);
+      history.add(REPLICA, createPush(new RefChange(ref, ABSENT, "c")), Outcome.REFUSED, "frankfurt is disconnected");
+    }
+
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
+  }
+
+  @Test
   void detectsMergeAfterFailingStatus() {
     history.acknowledge(PRIMARY, new ReportStatus(1, /* successful= */ false));
     mergeDuringCut(PRIMARY, PRIMARY);
