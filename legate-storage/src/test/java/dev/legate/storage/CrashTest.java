@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens a copy of the running store after each step of a write, as a restart after a crash does. */
+/**
+ * Opens a copy of the running store after each step of a write, as a restart after a crash does.
+ */
 class CrashTest extends StoreFixture {
   private static final String BRANCH = "topic";
 
@@ -29,7 +31,8 @@ class CrashTest extends StoreFixture {
     ObjectId newTip = isLarge ? commitLargeFile(1) : history.commitEdit();
     byte[] pack = history.createPack(newTip, Set.of(oldTip));
 
-    try (Quarantine quarantine = node.objects.ingest(new ByteArrayInputStream(pack), List.of(newTip))) {
+    try (Quarantine quarantine =
+        node.objects.ingest(new ByteArrayInputStream(pack), List.of(newTip))) {
       verifyRestart(newTip, oldTip);
       ObjectPayload payload = quarantine.payload();
       verifyRestart(newTip, oldTip);
@@ -63,7 +66,9 @@ class CrashTest extends StoreFixture {
     }
   }
 
-  /** Requires a complete branch at one of {@code expectedTips}, and that the push can be repeated. */
+  /**
+   * Requires a complete branch at one of {@code expectedTips}, and that the push can be repeated.
+   */
   private void verifyRestart(ObjectId pushedTip, ObjectId... expectedTips) throws IOException {
     Path copy = Files.createTempDirectory(directory, "crash").resolve("node");
     try (Stream<Path> paths = Files.walk(node.directory)) {
@@ -72,7 +77,8 @@ class CrashTest extends StoreFixture {
       }
     }
     try (TestNode restarted = new TestNode(copy)) {
-      ObjectId tip = ObjectId.fromString(restarted.getView().refs().getObjectId("refs/heads/" + BRANCH));
+      ObjectId tip =
+          ObjectId.fromString(restarted.getView().refs().getObjectId("refs/heads/" + BRANCH));
       assertThat(tip).isIn(List.of(expectedTips));
       restarted.verifyClone(tip);
       if (!tip.equals(pushedTip)) {

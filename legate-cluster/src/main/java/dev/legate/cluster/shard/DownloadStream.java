@@ -7,6 +7,7 @@ import com.google.protobuf.BytesValue;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
@@ -34,7 +35,9 @@ final class DownloadStream extends BlockInputStream {
 
   DownloadStream(NodeContext context, String source, DownloadRequest request) {
     // A push waits for its file, so files do not share a connection with snapshots.
-    this(context.getChannel(source, request.hasFile() ? "files" : "snapshots"), request);
+    this(
+        context.getChannel(source, request.hasFile() ? "files" : RpcClient.SNAPSHOT_CHANNEL),
+        request);
   }
 
   DownloadStream(RpcChannel channel, DownloadRequest request) {

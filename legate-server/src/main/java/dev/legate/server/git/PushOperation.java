@@ -38,7 +38,13 @@ final class PushOperation {
     void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception);
   }
 
+  /** Renames the new branches that need a disconnected site, and omits those that it rejects. */
+  interface Redirector {
+    List<RefUpdate> redirectUpdates(List<RefUpdate> updates, String disconnectedSite);
+  }
+
   private final Function<Command, CommandResult> executor;
+  private final Redirector redirector;
   private final boolean atomic;
   private final Listener listener;
   private final Command template;
@@ -47,10 +53,12 @@ final class PushOperation {
   /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
   PushOperation(
       Function<Command, CommandResult> executor,
+      Redirector redirector,
       Command template,
       boolean atomic,
       Listener listener) {
     this.executor = executor;
+    this.redirector = redirector;
     this.template = template;
     this.atomic = atomic;
     this.listener = listener;
@@ -76,10 +84,31 @@ final class PushOperation {
       listener.onOutcomeUnknown(updates, e);
       return;
     } catch (RefusedException e) {
-      handleRefusal(updates, e.getRefusal(), depth);
+      if (e.getCode() == Refusal.Code.SITE_DISCONNECTED && depth < MAX_SPLIT_DEPTH) {
+        handleDisconnection(updates, e.getRefusal(), depth);
+      } else {
+        handleRefusal(updates, e.getRefusal(), depth);
+      }
       return;
     }
     listener.onAccepted(updates, result);
+  }
+
+  private void handleDisconnection(List<RefUpdate> updates, Refusal refusal, int depth) {
+    List<RefUpdate> redirected;
+    try {
+      redirected = redirector.redirectUpdates(updates, refusal.getOwner());
+    } catch (RefusedException e) {
+      refuseAll(updates, e.getRefusal());
+      return;
+    }
+    if (redirected.equals(updates)
+        || redirected.isEmpty()
+        || (atomic && redirected.size() < updates.size())) {
+      handleRefusal(updates, refusal, depth);
+    } else {
+      submitCommand(redirected, depth + 1);
+    }
   }
 
   private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int depth) {

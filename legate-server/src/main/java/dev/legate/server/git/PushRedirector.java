@@ -36,7 +36,16 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
       ProjectView staleView,
       Supplier<ObjectReader> readers,
       List<RefUpdate> updates) {
-    Set<String> unreachableSites = findUnreachableSites(push, staleView, updates);
+    return resolveNames(
+        push, staleView, readers, updates, findUnreachableSites(push, staleView, updates));
+  }
+
+  private List<RefUpdate> resolveNames(
+      IncomingPush push,
+      ProjectView staleView,
+      Supplier<ObjectReader> readers,
+      List<RefUpdate> updates,
+      Set<String> unreachableSites) {
     long userId = push.access().principal().id();
     if (updates.stream()
         .noneMatch(update ->
@@ -61,6 +70,17 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
       }
       saveChanges(push, changes);
       return resolved;
+    }
+  }
+
+  /** Like {@link #resolveNames}, after {@code owner} has answered the probe but not the push. */
+  List<RefUpdate> resolveAfterDisconnection(
+      IncomingPush push, Supplier<ObjectReader> readers, List<RefUpdate> updates, String owner) {
+    if (!isRequested(push)) {
+      return updates;
+    }
+    try (ProjectHandle project = cluster.readStale(push.access().projectId())) {
+      return resolveNames(push, project.view(), readers, updates, Set.of(owner));
     }
   }
 

@@ -189,7 +189,9 @@ public final class PushService {
         output.flush();
       }
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
-      new PushOperation(executor, template.build(), request.isAtomic(), reporter)
+      PushOperation.Redirector lateRedirector =
+          (refused, site) -> redirector.resolveAfterDisconnection(push, readers, refused, site);
+      new PushOperation(executor, lateRedirector, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);
     }
   }

@@ -1,10 +1,10 @@
 package dev.legate.testing.history;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
@@ -12,9 +12,7 @@ import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 
 /** A write that its site owns needs neither the link nor any one node of three. */
@@ -25,7 +23,8 @@ final class AvailabilityCheck extends Check {
   private final LeaseMoves moves;
 
   /** An atomic push borrows leases if its refs have different owners, unless it is refused. */
-  private final Table<String, String, Operation<?>> firstBorrowerByProjectAndRef = HashBasedTable.create();
+  private final Table<String, String, Operation<?>> firstBorrowerByProjectAndRef =
+      HashBasedTable.create();
 
   AvailabilityCheck(History history) {
     super(history);
@@ -86,7 +85,8 @@ final class AvailabilityCheck extends Check {
   /** A creation also needs the leases of the names above and below {@code ref}. */
   private boolean mayBeOnLoan(String ref, Operation<?> write) {
     return firstBorrowerByProjectAndRef.row(write.project()).entrySet().stream()
-        .anyMatch(loan -> LeaseMoves.overlaps(loan.getKey(), ref) && !write.endedBefore(loan.getValue()));
+        .anyMatch(
+            loan -> LeaseMoves.overlaps(loan.getKey(), ref) && !write.endedBefore(loan.getValue()));
   }
 
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {

@@ -36,8 +36,7 @@ final class LeaseMoves {
   /** Returns the moves that may have changed the owner of {@code name}, or of a name below it. */
   Stream<Operation<MoveLease>> streamUnrefusedMoves(String project, String name) {
     return movesByProjectAndScope.row(project).entrySet().stream()
-        .filter(entry ->
-            overlaps(entry.getKey(), name))
+        .filter(entry -> overlaps(entry.getKey(), name))
         .flatMap(entry -> entry.getValue().stream())
         .filter(move -> !move.wasRefused());
   }

@@ -399,8 +399,13 @@ class HistoryCheckerTest {
   void onlyAnAtomicPushThatWasNotRefusedExcusesABorrowedBranch() {
     String ref = "refs/heads/bangalore/topic";
     for (Outcome outcome : List.of(Outcome.REFUSED, Outcome.UNKNOWN)) {
-      history.add(PRIMARY, createPush(CREATE_A, new RefChange(ref + "/nested", ABSENT, "b")), outcome);
-      history.add(REPLICA, createPush(new RefChange(ref, ABSENT, "c")), Outcome.REFUSED, "frankfurt is disconnected");
+      history.add(
+          PRIMARY, createPush(CREATE_A, new RefChange(ref + "/nested", ABSENT, "b")), outcome);
+      history.add(
+          REPLICA,
+          createPush(new RefChange(ref, ABSENT, "c")),
+          Outcome.REFUSED,
+          "frankfurt is disconnected");
     }
 
     assertViolations("AUTONOMY: A local write failed for lack of the link");

@@ -2,12 +2,22 @@ package dev.legate.testing.review;
 
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +85,26 @@ class BranchRedirectTest {
   }
 
   @Test
+  void redirectAppliesIfTheCutBeginsWhileThePackIsForwarded() {
+    byte[] content = new byte[8 << 20];
+    new Random(1).nextBytes(content);
+    git.commitFile("data.bin", content, "Add data");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.setBandwidth(2_000_000);
+    String projectId = api.get(fixture.project.apiPath("")).path("id").asText();
+    CompletableFuture<ProcessResult> push =
+        CompletableFuture.supplyAsync(
+            () -> git.run("push", "-o", "redirect", "origin", "main:topic"));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> hasPartialFileAtPrimary(projectId));
+    fixture.cluster.cutLink();
+
+    assertThat(push.join().stderr()).contains("-> bangalore/topic");
+  }
+
+  @Test
   void settingAppliesDuringACutButNotToProtectedOrOwnedNames() {
     api.put(fixture.project.apiPath("/branches/stable/protection"), Map.of());
     fixture.cluster.cutLinkAndAwaitDetection();
@@ -116,5 +146,17 @@ class BranchRedirectTest {
     assertThat(api.get(fixture.formatPullPath(child, "")).at("/base/ref").asText())
         .isEqualTo("topic");
     fixture.tryMerge(fixture.replica, parent, Map.of()).requireSuccess();
+  }
+
+  private boolean hasPartialFileAtPrimary(String projectId) throws IOException {
+    for (TestNode node : fixture.primary.nodes()) {
+      try (Stream<Path> files = Files.walk(node.dataDirectory())) {
+        if (files.anyMatch(
+            file -> file.toString().matches(".*/" + projectId + "/[^/]*[.]partial"))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }
