@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.fault.FaultLoadBenchmark;
 import dev.legate.testing.benchmark.fault.FaultReport;
@@ -56,7 +57,7 @@ import picocli.CommandLine.ScopeType;
       LargePushBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,
-      DrainBenchmark.class,
+      DrainBenchmark.class, DiskBenchmark.class,
       ReplicationBenchmark.class,
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,
