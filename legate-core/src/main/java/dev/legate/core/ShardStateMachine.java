@@ -307,9 +307,6 @@ public final class ShardStateMachine {
   }
 
   private Outcome refuse(RefusedException refused) {
-    return new Outcome(
-        CommandResult.newBuilder().setSite(site).setRefusal(refused.getRefusal()).build(),
-        List.of(),
-        false);
+    return new Outcome(refused.toResult(site), List.of(), false);
   }
 }

@@ -37,12 +37,7 @@ public record NodeContext(
 
   /** Returns the results of commands that were refused before they reached a log. */
   public List<CommandResult> refuseAll(int commandCount, RefusedException refused) {
-    return Collections.nCopies(
-        commandCount,
-        CommandResult.newBuilder()
-            .setSite(settings.site())
-            .setRefusal(refused.getRefusal())
-            .build());
+    return Collections.nCopies(commandCount, refused.toResult(settings.site()));
   }
 
   /**

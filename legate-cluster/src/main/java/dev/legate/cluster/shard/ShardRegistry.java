@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.ConsensusGroup;
@@ -26,8 +27,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,9 +142,7 @@ public final class ShardRegistry implements AutoCloseable {
 
   @Override
   public void close() {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      listReplicas().forEach(replica -> executor.execute(replica::close));
-    }
+    Parallel.runAll(listReplicas(), Replica::close);
   }
 
   private boolean needsChange(Shard shard, ShardPlacement placement) throws IOException {

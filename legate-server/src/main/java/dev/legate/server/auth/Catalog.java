@@ -6,6 +6,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalView;
@@ -26,8 +27,6 @@ import dev.legate.federation.SiteMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -163,9 +162,7 @@ public final class Catalog {
 
   /** Brings the site's responsive nodes up to date. The staleness bound covers the others. */
   public void syncAllNodes() {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      cluster.listNodes().forEach(node -> executor.execute(() -> syncNode(node.name())));
-    }
+    Parallel.runAll(cluster.listNodes(), node -> syncNode(node.name()));
   }
 
   private CatalogResult executeStep(Actor actor, CatalogCommand command, String requestId) {

@@ -25,7 +25,11 @@ public final class Secrets {
 
   /** Reads a secret from a file, without the byte-order mark or line ending that an editor adds. */
   public static String readSecret(Path file) throws IOException {
-    return Files.readString(file).replace("\uFEFF", "").strip();
+    String secret = Files.readString(file).replace("\uFEFF", "").strip();
+    if (secret.isEmpty()) {
+      throw new IOException("The secret file %s is empty".formatted(file));
+    }
+    return secret;
   }
 
   /** A random secret cannot be guessed from its hash, so this needs no salt or key stretching. */

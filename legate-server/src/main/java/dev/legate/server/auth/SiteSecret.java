@@ -2,8 +2,8 @@ package dev.legate.server.auth;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.LocalMutation;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -23,11 +23,7 @@ public final class SiteSecret {
     try {
       catalog.writeLocal(
           List.of(
-              LocalMutation.newBuilder()
-                  .setKey(key)
-                  .setValue(candidate)
-                  .setExpectedValue(ByteString.EMPTY)
-                  .build()));
+              LocalEntries.putValue(key, candidate).setExpectedValue(ByteString.EMPTY).build()));
       return candidate;
     } catch (RefusedException e) {
       return catalog.syncLocal().find(key).orElseThrow(() -> e);

@@ -1,13 +1,14 @@
 package dev.legate.server.browse;
 
+import dev.legate.server.review.NewCommits;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.revwalk.RevWalkUtils;
 
 /** Compares many branches with one base, and reads a bounded number of commits for all of them. */
 public final class DivergenceCounter implements AutoCloseable {
@@ -42,7 +43,9 @@ public final class DivergenceCounter implements AutoCloseable {
       RevCommit base = walk.parseCommit(baseId);
       RevCommit tip = walk.parseCommit(tipId);
       return Optional.of(
-          new Divergence(RevWalkUtils.count(walk, tip, base), RevWalkUtils.count(walk, base, tip)));
+          new Divergence(
+              NewCommits.listCommits(walk, tip, List.of(base)).size(),
+              NewCommits.listCommits(walk, base, List.of(tip)).size()));
     } catch (CommitLimitException _) {
       return Optional.empty();
     }

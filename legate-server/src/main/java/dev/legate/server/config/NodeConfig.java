@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.federation.FederationConfig;
 import dev.legate.server.catalog.CatalogConfig;
@@ -44,6 +45,7 @@ public record NodeConfig(
     StorageConfig storage) {
 
   public NodeConfig {
+    NodeIdentity.checkName("site", site);
     nodes = List.copyOf(nodes);
     List<String> names = nodes.stream().map(NodeAddress::name).toList();
     checkArgument(names.contains(node), "nodes must include node %s, but has %s", node, names);

@@ -114,7 +114,7 @@ final class Dispatcher {
     accessControl.checkForgery(route, request);
     route.handler().handle(request);
     if (route.client() == Route.Client.API && !route.isWrite()) {
-      request.applyEntityTag();
+      EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
   }

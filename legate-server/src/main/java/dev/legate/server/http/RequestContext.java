@@ -1,17 +1,12 @@
 package dev.legate.server.http;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import com.google.common.hash.Funnels;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -29,7 +24,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -334,27 +328,6 @@ public final class RequestContext {
     return body;
   }
 
-  /** Gives a buffered response an ETag, and the status 304 if the client has that one. */
-  void applyEntityTag() throws IOException {
-    InputStream content = http.resultInputStream();
-    if (content == null || !content.markSupported() || http.statusCode() != 200) {
-      return;
-    }
-    // A page with unchanged items can gain a next page.
-    Hasher hasher =
-        Hashing.sha256()
-            .newHasher()
-            .putUnencodedChars(Strings.nullToEmpty(http.res().getHeader("Link")));
-    content.mark(Integer.MAX_VALUE);
-    content.transferTo(Funnels.asOutputStream(hasher));
-    content.reset();
-    String tag = "\"" + hasher.hash() + "\"";
-    http.header("ETag", "W/" + tag);
-    if (Strings.nullToEmpty(http.header("If-None-Match")).contains(tag)) {
-      http.status(304);
-    }
-  }
-
   /** Javalin would send the response itself, but only after its memory is released. */
   void sendBufferedResponse() throws IOException {
     InputStream content = http.resultInputStream();
@@ -365,33 +338,7 @@ public final class RequestContext {
   }
 
   private void setLinkHeader(boolean hasNextPage, int lastPage) {
-    int number = page().number();
-    List<String> links = new ArrayList<>();
-    if (hasNextPage) {
-      links.add(formatLink(number + 1, "next"));
-    }
-    if (lastPage > number) {
-      links.add(formatLink(lastPage, "last"));
-    }
-    if (number > 1) {
-      links.add(formatLink(1, "first"));
-      links.add(formatLink(number - 1, "prev"));
-    }
-    if (!links.isEmpty()) {
-      http.header("Link", String.join(", ", links));
-    }
-  }
-
-  private String formatLink(int pageNumber, String relation) {
-    String otherParameters =
-        Splitter.on('&')
-            .omitEmptyStrings()
-            .splitToStream(Strings.nullToEmpty(http.queryString()))
-            .filter(parameter -> !parameter.startsWith("page="))
-            .map(parameter -> parameter + "&")
-            .collect(joining());
-    return "<%s%s?%spage=%d>; rel=\"%s\""
-        .formatted(baseUrl(), http.path(), otherParameters, pageNumber, relation);
+    new PageLinks(http, baseUrl(), page().number()).setHeader(hasNextPage, lastPage);
   }
 
   private static <T> T requireFound(@Nullable T value) {

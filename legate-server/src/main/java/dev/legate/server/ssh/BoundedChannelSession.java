@@ -26,7 +26,7 @@ final class BoundedChannelSession extends ChannelSession {
   private volatile boolean answered;
   private long earlyBytes;
 
-  void noteAnswer() {
+  void recordAnswer() {
     answered = true;
   }
 

@@ -27,7 +27,7 @@ final class BoundedChannelWriter extends DefaultChannelStreamWriter {
 
   @Override
   public IoWriteFuture writeData(Buffer buffer) throws IOException {
-    session.noteAnswer();
+    session.recordAnswer();
     IoWriteFuture write = super.writeData(buffer);
     writes.add(write);
     // SSHD's own I/O threads flush a closing channel, and must not block.

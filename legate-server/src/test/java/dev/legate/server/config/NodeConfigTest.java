@@ -52,6 +52,13 @@ class NodeConfigTest {
     assertThatThrownBy(() -> load("")).hasMessageEndingWith("site: a value is required");
   }
 
+  @Test
+  void refusesASiteNameThatNoCertificateCanHave() {
+    assertThatThrownBy(() -> load(MINIMAL.replace("site: frankfurt", "site: Frankfurt")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("site", "Frankfurt");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

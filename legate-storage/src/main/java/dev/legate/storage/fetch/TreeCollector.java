@@ -114,7 +114,7 @@ final class TreeCollector {
       if (isSent) {
         addObject(id);
       }
-      noteBases(bases);
+      addBases(bases);
       pendingTrees.push(new PendingTree(id, bases, depth));
     }
   }
@@ -163,12 +163,12 @@ final class TreeCollector {
       addTree(id, earlierVersions, depth);
     } else if (!coveredIds.contains(id) && passesBlobFilter(reader, filter, id)) {
       addObject(id);
-      noteBases(earlierVersions);
+      addBases(earlierVersions);
     }
   }
 
   /** A pushed object is most often stored as a delta of its earlier version. */
-  private void noteBases(List<? extends ObjectId> earlierVersions) {
+  private void addBases(List<? extends ObjectId> earlierVersions) {
     // A filter may have omitted them, or a part of their content.
     if (filter.allowsEverything()) {
       earlierVersions.stream().filter(id -> !pack.contains(id)).forEach(this::markCovered);

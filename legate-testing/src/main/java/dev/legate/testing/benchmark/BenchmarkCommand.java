@@ -1,11 +1,11 @@
 package dev.legate.testing.benchmark;
 
-import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.server.config.Units;
 import dev.legate.testing.benchmark.fault.FaultLoadBenchmark;
 import dev.legate.testing.benchmark.fault.FaultReport;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
+import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
@@ -57,7 +57,8 @@ import picocli.CommandLine.ScopeType;
       LargePushBenchmark.class,
       NumberBenchmark.class,
       BacklogBenchmark.class,
-      DrainBenchmark.class, DiskBenchmark.class,
+      DrainBenchmark.class,
+      DiskBenchmark.class,
       ReplicationBenchmark.class,
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,

@@ -93,7 +93,7 @@ public final class LoadBalancer implements Closeable {
             key -> ((EventHandler) key.attachment()).handleEvent(key), SWEEP_INTERVAL.toMillis());
         if (sinceSweep.elapsed().compareTo(SWEEP_INTERVAL) >= 0) {
           sinceSweep.reset().start();
-          List.copyOf(connections).forEach(Connection::leaveSilentBackend);
+          List.copyOf(connections).forEach(Connection::disconnectSilentBackend);
         }
       }
       for (SelectionKey key : selector.keys()) {
@@ -150,7 +150,7 @@ public final class LoadBalancer implements Closeable {
       close();
     }
 
-    void leaveSilentBackend() {
+    void disconnectSilentBackend() {
       int missedCount = pool.countMissedProbes(triedAddresses.getLast());
       if (missedCount >= MISSED_PROBES_TO_REPEAT
           && pool.hasReadyBackend()
@@ -196,13 +196,13 @@ public final class LoadBalancer implements Closeable {
       SelectionKey clientKey = client.register(selector, OP_READ);
       SelectionKey backendKey = channel.register(selector, OP_READ);
       Pipe requests = new Pipe(clientKey, backendKey, request::appendBytes);
-      Pipe responses = new Pipe(backendKey, clientKey, _ -> noteResponse());
+      Pipe responses = new Pipe(backendKey, clientKey, _ -> recordResponse());
       clientKey.attach((EventHandler) key -> relay(key, requests, responses));
       backendKey.attach((EventHandler) key -> relay(key, requests, responses));
       requests.writeData(request.copyBytes());
     }
 
-    private void noteResponse() {
+    private void recordResponse() {
       request.clear();
       triedAddresses.subList(0, triedAddresses.size() - 1).clear();
     }

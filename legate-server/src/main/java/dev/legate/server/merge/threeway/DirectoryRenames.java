@@ -48,7 +48,7 @@ final class DirectoryRenames {
   }
 
   /** Returns the most frequent destination so far of each deleted directory. */
-  Map<MergePath, MergePath> guessDestinations() {
+  Map<MergePath, MergePath> inferDestinations() {
     Map<MergePath, MergePath> guesses = new HashMap<>();
     destinationsBySource.forEach(
         (source, destinations) -> guesses.put(source, selectMostFrequent(destinations)));

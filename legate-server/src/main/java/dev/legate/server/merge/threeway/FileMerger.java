@@ -123,7 +123,7 @@ record FileMerger(
     if (lineCount > MAX_LINE_COUNT) {
       throw new MergeLimitException("the file has over %d lines".formatted(MAX_LINE_COUNT));
     }
-    budget.noteTransientBytes(
+    budget.recordTransientBytes(
         HEAP_BYTES_PER_LINE * lineCount + HEAP_BYTES_PER_BYTE * content.length);
     List<String> lines = new ArrayList<>();
     for (int start = 0; start < content.length; start += lines.getLast().length()) {

@@ -39,7 +39,7 @@ final class MergeBudget {
   }
 
   /** Counts memory that is in use for one file only. */
-  void noteTransientBytes(long count) {
+  void recordTransientBytes(long count) {
     if (count > maxTransientBytes) {
       heapReserver.accept(count - maxTransientBytes);
       maxTransientBytes = count;

@@ -95,7 +95,7 @@ final class RenameDetector {
    * A name that several files have is looked up where the identical files of its directory went.
    */
   private void matchFilesByName() throws IOException {
-    Map<MergePath, MergePath> directoryGuesses = directories.guessDestinations();
+    Map<MergePath, MergePath> directoryGuesses = directories.inferDestinations();
     ListMultimap<String, MergePath> sourcesByName =
         Multimaps.index(unmatchedSources, path -> path.name);
     ListMultimap<String, MergePath> destinationsByName =

@@ -3,7 +3,6 @@ package dev.legate.testing.benchmark.federation;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -48,10 +47,17 @@ public final class DiskBenchmark extends FederationBenchmark {
     phase.runFor(duration);
     report("after the drain", phase);
 
-    List<Long> nodeBytes = cluster.nodes().stream().map(node -> measureBytes(node.dataDirectory())).toList();
-    double packedBytes = projects.stream().mapToLong(project -> measurePackedBytes(cluster.primary().remoteUrl(user, project))).sum();
+    List<Long> nodeBytes =
+        cluster.nodes().stream().map(node -> measureBytes(node.dataDirectory())).toList();
+    double packedBytes =
+        projects.stream()
+            .mapToLong(project -> measurePackedBytes(cluster.primary().remoteUrl(user, project)))
+            .sum();
     report("packed bare repositories MB", packedBytes / 1e6);
-    Streams.forEachPair(cluster.nodes().stream().map(TestNode::name), nodeBytes.stream(), (node, bytes) -> report("ratio at " + node, bytes / packedBytes));
+    Streams.forEachPair(
+        cluster.nodes().stream().map(TestNode::name),
+        nodeBytes.stream(),
+        (node, bytes) -> report("ratio at " + node, bytes / packedBytes));
     backlog.verifyBranches();
     load.verifyRefs();
   }
@@ -74,6 +80,9 @@ public final class DiskBenchmark extends FederationBenchmark {
 
   /** A file that a node deletes meanwhile counts as empty. */
   private static long measureBytes(Path directory) {
-    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(directory)).filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum();
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(directory))
+        .filter(Files::isRegularFile)
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 }
