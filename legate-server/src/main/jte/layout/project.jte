@@ -10,7 +10,7 @@
 @param Content content
 !{Project project = page.access().project();}
 @template.layout.document(page = page, title = title + " · " + page.access().fullName(), width = width, content = content, header = @`
-  <div class="project-header" data-finality-url="${page.projectUrl()}/final-sequence">
+  <div class="project-header" data-finality-url="${page.projectUrl()}/final-sequences">
     <div class="row">
       <span class="project-name">
         <a href="/projects?q=${project.getOwnerLogin()}/">${project.getOwnerLogin()}</a>

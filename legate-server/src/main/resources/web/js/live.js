@@ -36,9 +36,11 @@ async function refreshPendingMarks(signal) {
   const marks = findElements(".pending[data-sequence]");
   const url = findElement("[data-finality-url]")?.dataset.finalityUrl;
   if (marks.length > 0 && url) {
-    const finalSequence = await (await sendRequest(url, { signal })).json();
-    for (const mark of marks.filter(
-      (candidate) => Number(candidate.dataset.sequence) <= finalSequence,
+    const sequences = new Set(marks.map((mark) => mark.dataset.sequence));
+    const response = await sendRequest(`${url}?of=${[...sequences].join(",")}`, { signal });
+    const finalSequences = await response.json();
+    for (const mark of marks.filter((candidate) =>
+      finalSequences.includes(Number(candidate.dataset.sequence)),
     )) {
       mark.nextElementSibling?.removeAttribute("hidden");
       mark.remove();

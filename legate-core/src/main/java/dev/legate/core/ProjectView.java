@@ -13,6 +13,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
+import dev.legate.core.stream.EarlyAcknowledgements;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
@@ -116,7 +117,8 @@ public final class ProjectView {
     return site.equals(primary)
         || !origin.equals(site)
         || sequence
-            <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin);
+            <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin)
+        || EarlyAcknowledgements.contains(tables(), sequence);
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */

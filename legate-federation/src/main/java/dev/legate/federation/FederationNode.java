@@ -14,7 +14,6 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.federation.admin.SiteVerifier;
-import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -45,7 +44,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteCluster cluster;
   private final Scheduler scheduler;
   private final Clock clock;
-  private final CreditIssuer credits = new CreditIssuer();
+  private final CreditIssuer credits;
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
@@ -73,13 +72,14 @@ public final class FederationNode implements Federation, AutoCloseable {
     this.scheduler = nodeScheduler.openScope();
     this.clock = clock;
     site = new LocalSite(cluster, config, clock);
+    credits = new CreditIssuer(meters);
     links = new Links(site, cluster, config, scheduler, clock, credits, meters);
     ProjectWatcher watcher = new ProjectWatcher(cluster, config);
     SiteTransport transport = new SiteTransport(site, cluster, config, links);
     streams =
         new StreamScheduler(site, cluster, config, scheduler, clock, links, transport, meters);
-    new StreamReceiver(site, cluster, config, scheduler, watcher, new BacklogGate(credits))
-        .registerMethods(transport);
+    StreamReceiver receiver = new StreamReceiver(site, cluster, config, scheduler);
+    receiver.registerMethods(transport);
     calls =
         new SiteCalls(
             site,
@@ -90,7 +90,7 @@ public final class FederationNode implements Federation, AutoCloseable {
             new CallOrdering(
                 cluster,
                 streams,
-                new EarlyDelivery(site, cluster, scheduler, clock, transport, meters)),
+                new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters)),
             watcher);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     initializer = new ProjectInitializer(site, cluster, scheduler, calls);
@@ -127,7 +127,7 @@ public final class FederationNode implements Federation, AutoCloseable {
         new SiteMembership(
             site, cluster, config, scheduler, links, recovery, initializer, delegator);
 
-    List.of(watcher, streams, handoffs, activity, leaseReconciler)
+    List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
         .forEach(cluster::addRecordListener);
     cluster.addLeadershipListener(leaseReconciler::onLeadershipChanged);
     cluster.addLeadershipListener((_, _) -> streams.startScans());

@@ -26,7 +26,7 @@ public final class Dependencies {
   private final List<LoggedRecord> selected = new ArrayList<>();
   private boolean overtakable = true;
 
-  private Dependencies(Set<Integer> readKeys, String requestId) {
+  Dependencies(Set<Integer> readKeys, String requestId) {
     this.readKeys = new HashSet<>(readKeys);
     this.requestId = requestId;
   }
@@ -62,7 +62,7 @@ public final class Dependencies {
   }
 
   /** What a site applied early for the peer or for the primary, the peer has or gets first. */
-  private static boolean isRedundant(ProjectRecord record, String peer, String primary) {
+  static boolean isRedundant(ProjectRecord record, String peer, String primary) {
     return record.getChangesList().getLast().hasEarlyRecord()
         && (record.getWriterSite().equals(peer) || !record.getOrigin().equals(primary));
   }
@@ -72,23 +72,28 @@ public final class Dependencies {
     overtakable = records.stream().allMatch(Dependencies::isOvertakable);
     if (records.stream().anyMatch(this::isNeeded)) {
       selected.add(logged);
-      for (ProjectRecord record : records) {
-        readKeys.addAll(record.getFootprint().getReadList());
-        readKeys.addAll(record.getFootprint().getVerifiedList());
-        writtenKeys.addAll(record.getFootprint().getWrittenList());
-      }
+      records.forEach(record -> addKeys(record.getFootprint()));
     }
   }
 
+  void addKeys(Footprint footprint) {
+    readKeys.addAll(footprint.getReadList());
+    readKeys.addAll(footprint.getVerifiedList());
+    writtenKeys.addAll(footprint.getWrittenList());
+  }
+
+  boolean dependsOn(Footprint earlier) {
+    return earlier.getChangesSettings()
+        || !Collections.disjoint(readKeys, earlier.getWrittenList())
+        || !Collections.disjoint(writtenKeys, earlier.getVerifiedList());
+  }
+
   private boolean isNeeded(ProjectRecord record) {
-    Footprint footprint = record.getFootprint();
-    return footprint.getChangesSettings()
-        || !Collections.disjoint(readKeys, footprint.getWrittenList())
-        || !Collections.disjoint(writtenKeys, footprint.getVerifiedList())
+    return dependsOn(record.getFootprint())
         || (!requestId.isEmpty() && record.getRequestId().equals(requestId));
   }
 
-  private static boolean isOvertakable(ProjectRecord record) {
+  static boolean isOvertakable(ProjectRecord record) {
     return record.hasFootprint()
         && record.getFormatVersion() == FormatVersion.CURRENT
         && record.getChangesList().stream().noneMatch(Change::hasSite);

@@ -129,6 +129,7 @@ public final class LogWriter {
     if (!listPeers().contains(acknowledge.getPeer())) {
       return;
     }
+    EarlyAcknowledgements.update(tables, view.site(), acknowledge);
     OutboxState.Builder updated =
         acknowledge.getRewind()
             ? countPending(acknowledge.getApplied(), previous.getApplied())

@@ -1,16 +1,11 @@
 package dev.legate.federation.admin;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
@@ -19,14 +14,8 @@ import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.policy.NumberReservations;
-import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Project;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.ref.RefView;
-import dev.legate.core.stream.Divergence;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
@@ -41,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -56,22 +44,6 @@ public final class DigestExchange {
   private static final RpcMethod<DigestRequest, DigestList> DIGEST =
       RpcMethod.unary(
           "Federation/Digest", DigestRequest.getDefaultInstance(), DigestList.getDefaultInstance());
-
-  /** One project as a peer had it, and as this site had it afterwards. */
-  record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<String> remoteStall) {
-    long getProjectId() {
-      return local.getProjectId();
-    }
-
-    /** Returns whether this site lacks records that it had acknowledged to the peer. */
-    boolean hasLostRecords() {
-      return !VersionVectors.covers(local.getApplied(), remote.getAcknowledged());
-    }
-
-    String getStreamFault() {
-      return local.getStreamFault().isEmpty() ? remote.getStreamFault() : local.getStreamFault();
-    }
-  }
 
   private final LocalSite site;
   private final SiteCluster cluster;
@@ -114,22 +86,13 @@ public final class DigestExchange {
     return exchange(peer, projectIds, DigestRequest.newBuilder().setScanRefs(scanRefs).build());
   }
 
-  /**
-   * Like {@link #compare}, and makes the peer send every record that this site lacks. The primary's
-   * digests include a grant of number blocks to this site's incarnation.
-   */
-  @CanIgnoreReturnValue
-  List<DigestPair> requestLostRecords(String peer, List<Long> projectIds) {
-    return exchange(
-        peer,
-        projectIds,
-        DigestRequest.newBuilder()
-            .setRewind(true)
-            .setNewIncarnation(site.getIncarnation(site.name()))
-            .build());
+  /** Makes the peer send every record that this site lacks. */
+  void rewindStreams(String peer, List<Long> projectIds) {
+    var _ = exchange(peer, projectIds, Handshake.requestRewind(site.getIncarnation(site.name())));
   }
 
-  private List<DigestPair> exchange(String peer, List<Long> projectIds, DigestRequest peerOptions) {
+  /** Like {@link #compare}, with the options of the request to the peer. */
+  List<DigestPair> exchange(String peer, List<Long> projectIds, DigestRequest peerOptions) {
     DigestRequest.Builder request =
         DigestRequest.newBuilder().setScanRefs(peerOptions.getScanRefs());
     projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
@@ -187,32 +150,21 @@ public final class DigestExchange {
     if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
       grantNumbers(request);
     }
-    readProjects(request, (_, view) -> response.addDigests(computeDigest(view, request)));
+    readProjects(request, (_, view) -> response.addDigests(Handshake.computeDigest(view, request)));
     return response.build();
   }
 
-  /** Stops projects whose histories diverge, and requeues records that the peer has lost. */
   private void checkPeerDigests(DigestRequest request) {
-    String peer = request.getPeer();
     boolean recovering = site.isRecovering();
     List<Command> commands = new ArrayList<>();
     readProjects(
         request,
         (digest, view) -> {
-          Acknowledge acknowledge =
-              Acknowledge.newBuilder()
-                  .setPeer(peer)
-                  .setApplied(digest.getApplied())
-                  .setRecovering(recovering)
-                  .setRewind(
-                      request.getRewind()
-                          && !VersionVectors.covers(
-                              digest.getApplied(), view.log().getOutbox(peer).getAcknowledged()))
-                  .build();
-          if ((acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent())
-              && !site.isDeleted(view.projectId())) {
-            commands.add(site.newCommand(view.projectId()).setAcknowledge(acknowledge).build());
-          }
+          Handshake.planCheck(view, request, digest, recovering)
+              .filter(_ -> !site.isDeleted(view.projectId()))
+              .ifPresent(acknowledge ->
+                  commands.add(
+                      site.newCommand(view.projectId()).setAcknowledge(acknowledge).build()));
         });
     if (!commands.isEmpty()) {
       cluster.submitAll(commands);
@@ -255,32 +207,5 @@ public final class DigestExchange {
         }
       }
     }
-  }
-
-  private static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {
-    LogState log = view.log().state();
-    return ProjectDigest.newBuilder()
-        .setProjectId(view.projectId())
-        .setApplied(log.getApplied())
-        .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
-        .setStreamFault(log.getStreamFault())
-        .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
-        .setRefChecksum(
-            request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())
-        .build();
-  }
-
-  private static ByteString hashRefs(RefView refs) {
-    Hasher hasher = Hashing.sha256().newHasher();
-    Predicate<RefState> addRef =
-        ref -> {
-          hasher
-              .putString(ref.getName() + " " + ref.getObjectId(), UTF_8)
-              .putLong(ref.getVersion());
-          return true;
-        };
-    refs.scan("", addRef);
-    refs.scanReviewRefs("", addRef);
-    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 }

@@ -6,7 +6,6 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.PeerState;
-import dev.legate.federation.admin.DigestExchange.DigestPair;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.site.LocalSite;
@@ -147,7 +146,7 @@ public final class SiteVerifier {
           peer,
           rolledBackIds);
       rollbackCounter.increment(rolledBackIds.size());
-      digests.requestLostRecords(peer, rolledBackIds);
+      digests.rewindStreams(peer, rolledBackIds);
     }
     return results;
   }

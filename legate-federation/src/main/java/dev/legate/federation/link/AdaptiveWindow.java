@@ -1,13 +1,13 @@
 package dev.legate.federation.link;
 
+import java.util.List;
+
 /**
  * The bytes that may be in flight on a link. While the window limits the sender, it doubles in each
  * round trip, until the link builds a queue. So it follows the product of bandwidth and delay,
  * including the delay of retransmissions. It reads no clock, and is not thread-safe.
  */
-public final class AdaptiveWindow {
-  /** Twice what 1 Gbit/s carries in 200 ms, if the heap allows: it holds each byte twice. */
-  private static final long MAX_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 20);
+public final class AdaptiveWindow implements AutoCloseable {
 
   /** Keeps every request far from its timeout. */
   private static final long MAX_LATENCY_MILLIS = 2000;
@@ -16,14 +16,17 @@ public final class AdaptiveWindow {
   private static final long MAX_UNUSED_MILLIS = 2000;
 
   private final long minBytes;
+  private final List<ByteBudget> budgets;
   private long sizeBytes;
   private long inFlightBytes;
   private long lastUsedMillis;
   private boolean linkQueueing;
 
-  public AdaptiveWindow(long minBytes) {
-    this.minBytes = Math.min(minBytes, MAX_BYTES);
-    this.sizeBytes = this.minBytes;
+  /** Below {@code minBytes} it ignores the budgets, so other windows cannot starve it. */
+  public AdaptiveWindow(long minBytes, List<ByteBudget> budgets) {
+    this.minBytes = minBytes;
+    this.budgets = budgets;
+    this.sizeBytes = minBytes;
   }
 
   public long sizeBytes() {
@@ -45,17 +48,30 @@ public final class AdaptiveWindow {
     } else if (nowMillis - lastUsedMillis > MAX_UNUSED_MILLIS) {
       sizeBytes = Math.max(minBytes, 2 * inFlightBytes);
     }
-    return inFlightBytes < sizeBytes;
+    return inFlightBytes < minBytes
+        || (inFlightBytes < sizeBytes && budgets.stream().allMatch(ByteBudget::hasRoom));
   }
 
   public void recordRequest(long byteCount) {
     inFlightBytes += byteCount;
+    budgets.forEach(budget -> budget.addBytes(byteCount));
+  }
+
+  /** Returns to the budgets the bytes of requests whose replies nobody will record. */
+  @Override
+  public void close() {
+    recordRequest(-inFlightBytes);
   }
 
   public void recordReply(long byteCount, long latencyMillis) {
-    inFlightBytes -= byteCount;
+    recordRequest(-byteCount);
     long change =
         latencyMillis > MAX_LATENCY_MILLIS ? -byteCount : linkQueueing ? -byteCount / 4 : byteCount;
-    sizeBytes = Math.clamp(sizeBytes + change, minBytes, MAX_BYTES);
+    sizeBytes =
+        Math.max(
+            minBytes,
+            budgets.stream()
+                .mapToLong(ByteBudget::limitBytes)
+                .reduce(sizeBytes + change, Math::min));
   }
 }

@@ -1,23 +1,26 @@
 package dev.legate.federation.link;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.policy.BacklogCredit;
 import dev.legate.core.policy.CongestionDetector;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The receiver's side of flow control: turns the latency of local writes into credits. */
 public final class CreditIssuer {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofSeconds(3);
 
-  /** If every delivery of an interval waits this long, backlog arrives faster than it commits. */
-  private static final Duration MAX_STANDING_QUEUE = Duration.ofMillis(100);
+  /** A node that stalls can hold all that its senders have in flight, each byte twice. */
+  private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+  private final MeterRegistry meters;
+  private final Map<NodeIdentity, Deadline> bulkSenders = new HashMap<>();
   private final CongestionDetector detector = new CongestionDetector();
   private final Map<NodeIdentity, BacklogCredit> credits = new HashMap<>();
 
@@ -27,15 +30,14 @@ public final class CreditIssuer {
   private int congestionLevel;
   private boolean hasLocalWrites;
   private int loadLevel;
-  private Optional<Duration> shortestBacklogWait = Optional.empty();
+
+  public CreditIssuer(MeterRegistry meters) {
+    this.meters = meters;
+  }
 
   public synchronized void recordWriteLatency(Duration latency) {
     hasLocalWrites = true;
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
-  }
-
-  synchronized void recordBacklogWait(Duration wait) {
-    shortestBacklogWait = Optional.of(Comparators.min(wait, shortestBacklogWait.orElse(wait)));
   }
 
   synchronized void closeInterval(boolean connected, boolean diskBehind, int measuredLoadLevel) {
@@ -43,10 +45,20 @@ public final class CreditIssuer {
     loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
     hasLocalWrites = false;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
-    if (diskBehind || shortestBacklogWait.orElse(Duration.ZERO).compareTo(MAX_STANDING_QUEUE) > 0) {
-      congestionLevel++;
+    int diskLevel = diskBehind ? 1 : 0;
+    if (!backlogEnd.isExpired()) {
+      Map.of("commits", congestionLevel, "load", loadLevel, "disk", diskLevel)
+          .forEach((signal, level) ->
+              meters.counter("legate.link.congestion", "signal", signal).increment(level));
     }
-    shortestBacklogWait = Optional.empty();
+    congestionLevel += diskLevel;
+  }
+
+  /** Returns the bytes that {@code sender} may have in flight: its share of this node's heap. */
+  synchronized long issueWindow(NodeIdentity sender, boolean sendingBulk) {
+    bulkSenders.put(sender, Deadline.after(sendingBulk ? BACKLOG_TIMEOUT : Duration.ZERO));
+    bulkSenders.values().removeIf(Deadline::isExpired);
+    return RECEIVE_BUDGET_BYTES / Sets.union(bulkSenders.keySet(), Set.of(sender)).size();
   }
 
   /** Returns the rate that {@code sender} may use until its next heartbeat. */

@@ -3,6 +3,7 @@ package dev.legate.federation.link;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SendWindow.Permit;
 import java.time.Duration;
+import java.util.List;
 
 /** What heartbeats say about a link, and the window for the files of calls and snapshots. */
 public final class FlowControl {
@@ -14,12 +15,24 @@ public final class FlowControl {
   /** Heartbeats that are this much slower than their minimum show a queue in the link. */
   private static final Duration MAX_LINK_QUEUEING_DELAY = Duration.ofMillis(100);
 
-  private final SendWindow window = new SendWindow(MIN_WINDOW_BYTES);
+  private final ByteBudget peerBudget = new ByteBudget(Long.MAX_VALUE);
+  private final ByteBudget nodeBudget;
+  private final SendWindow window;
   private final RateMeter backlogRate = new RateMeter();
   private final RateMeter totalRate = new RateMeter();
   private Duration baseRoundTripTime = Duration.ofSeconds(2);
   private volatile boolean linkQueueing;
   private volatile long creditBytesPerSecond;
+
+  FlowControl(ByteBudget nodeBudget) {
+    this.nodeBudget = nodeBudget;
+    this.window = new SendWindow(createWindow());
+  }
+
+  /** Returns a window that shares the limits of this node's heap and of the peer's. */
+  public AdaptiveWindow createWindow() {
+    return new AdaptiveWindow(MIN_WINDOW_BYTES, List.of(nodeBudget, peerBudget));
+  }
 
   public Permit acquireLive(Flow flow, long byteCount) {
     Permit permit = window.acquire(flow, byteCount);
@@ -48,10 +61,17 @@ public final class FlowControl {
     return backlogRate.getPeakPerSecond();
   }
 
+  boolean isSendingBulk() {
+    return totalRate.getPeakPerSecond() > 0;
+  }
+
+  void limitWindows(long byteCount) {
+    peerBudget.setLimit(byteCount);
+  }
+
   synchronized void applyCredit(long bytesPerSecond, Duration roundTripTime) {
     // The base rises only while this node sends no bulk data: the route has changed.
-    boolean idle = totalRate.getPeakPerSecond() == 0;
-    if (idle || roundTripTime.compareTo(baseRoundTripTime) < 0) {
+    if (!isSendingBulk() || roundTripTime.compareTo(baseRoundTripTime) < 0) {
       baseRoundTripTime = roundTripTime;
     }
     linkQueueing = roundTripTime.minus(baseRoundTripTime).compareTo(MAX_LINK_QUEUEING_DELAY) > 0;

@@ -35,6 +35,9 @@ public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
 
+  /** The heap holds each byte twice. The default heap allows 400 ms of 1 Gbit/s. */
+  private final ByteBudget sendBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 20);
+
   private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
@@ -163,7 +166,9 @@ public final class Links {
   }
 
   private void openLink(String peer, Map<String, String> addresses) {
-    PeerLink link = new PeerLink(cluster, config, scheduler, clock, peer, addresses);
+    PeerLink link =
+        new PeerLink(
+            cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
     linksByPeer.put(peer, link);
     link.start();
     if (meteredPeers.add(peer)) {
@@ -209,6 +214,7 @@ public final class Links {
     return HeartbeatReply.newBuilder()
         .setReady(cluster.isReady() && scheduler.isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
+        .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()))
         .addAllRemovedNodes(cluster.listRemovedNodes())
         .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name))
         .setRetired(site.topology().listRetiredSites().contains(caller.site()))

@@ -85,7 +85,8 @@ public final class PeerLink {
       Scheduler scheduler,
       Clock clock,
       String peer,
-      Map<String, String> addresses) {
+      Map<String, String> addresses,
+      FlowControl flowControl) {
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
@@ -102,7 +103,7 @@ public final class PeerLink {
                     new NodeIdentity(peer, address.getKey()),
                     HostAndPort.fromString(address.getValue())))
             .toList();
-    this.flowControl = new FlowControl();
+    this.flowControl = flowControl;
     this.firstContactDeadline = Deadline.after(config.linkTimeout());
     this.settlingDeadline = firstContactDeadline;
     this.directReplyDeadline = createDirectReplyDeadline();
@@ -187,7 +188,12 @@ public final class PeerLink {
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
   }
 
-  void cacheReplicaNode(long projectId, String nodeName) {
+  /** Returns the node that the peer has named for the project's requests. */
+  public Optional<String> findPreferredNode(long projectId) {
+    return Optional.ofNullable(holdersByProject.getIfPresent(projectId));
+  }
+
+  public void setPreferredNode(long projectId, String nodeName) {
     holdersByProject.put(projectId, nodeName);
   }
 
@@ -260,6 +266,7 @@ public final class PeerLink {
   private Heartbeat createHeartbeat() {
     return Heartbeat.newBuilder()
         .setNode(cluster.nodeName())
+        .setSendingBulk(flowControl.isSendingBulk())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();
   }
@@ -287,6 +294,11 @@ public final class PeerLink {
     if (!reportedMembers.isEmpty()) {
       memberNodes = reportedMembers;
     }
+    streamContacts()
+        .mapToLong(last -> last.reply().getWindowBytes())
+        .filter(byteCount -> byteCount > 0)
+        .min()
+        .ifPresent(flowControl::limitWindows);
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
     OptionalDouble secondsPerByte =
         streamContacts()

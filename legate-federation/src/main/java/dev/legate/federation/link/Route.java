@@ -58,9 +58,7 @@ public final class Route {
           "%s answered as its replaced incarnation %d"
               .formatted(link.peer(), response.getIncarnation()));
     }
-    if (!response.getNode().equals(node.name())) {
-      link.cacheReplicaNode(projectId, response.getNode());
-    }
+    link.setPreferredNode(projectId, response.getNode());
     return Messages.parse(method.responseParser(), response.getBody());
   }
 }

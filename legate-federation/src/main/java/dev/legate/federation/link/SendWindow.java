@@ -33,8 +33,8 @@ public final class SendWindow {
   private final AdaptiveWindow window;
   private long nextTicket;
 
-  SendWindow(long minBytes) {
-    window = new AdaptiveWindow(minBytes);
+  SendWindow(AdaptiveWindow window) {
+    this.window = window;
   }
 
   synchronized void setLinkQueueing(boolean queueing) {

@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Delivers a request to a node that holds its project. Sites place projects independently, so the
- * first request may reach any node, which relays it inside its site and names the holder.
+ * first request may reach any node, which relays it inside its site and names the project's leader.
  */
 public final class SiteTransport {
   static final RpcMethod<SiteRequest, SiteResponse> SEND =
@@ -148,7 +148,7 @@ public final class SiteTransport {
     int incarnation = site.getIncarnation(site.name());
     return SiteResponse.newBuilder()
         .setIncarnation(incarnation)
-        .setNode(cluster.nodeName())
+        .setNode(cluster.locate(request.getProjectId()).nodes().getFirst())
         .setBody(
             methods.dispatch(
                 request.getMethod(),

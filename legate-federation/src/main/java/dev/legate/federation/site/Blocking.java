@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Blocking calls that end with an unchecked exception when the node stops. */
 public final class Blocking {
@@ -18,6 +20,18 @@ public final class Blocking {
       return future.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      throw propagateInterrupt(e);
+    }
+  }
+
+  /** Returns whether {@code future} ended, with a value or not, within {@code timeout}. */
+  public static boolean awaitDone(Future<?> future, Duration timeout) {
+    try {
+      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      return future.isDone();
     } catch (InterruptedException e) {
       throw propagateInterrupt(e);
     }

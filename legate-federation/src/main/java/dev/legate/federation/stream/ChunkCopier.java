@@ -15,8 +15,9 @@ import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 
 /**
- * Passes the chunks of a large file to the project's other nodes as they arrive, so that copying
- * inside the site overlaps with the transfer. A node that misses one fetches the rest later.
+ * Passes the chunks of a file to the project's other nodes as they arrive, so that copying inside
+ * the site overlaps with the transfer. The sender may thus move on to any of them. A node that
+ * misses one fetches the rest later.
  */
 final class ChunkCopier {
   private static final RpcMethod<ChunkCopy, FileProgress> COPY =
@@ -24,9 +25,6 @@ final class ChunkCopier {
           "Federation/CopyChunk",
           ChunkCopy.getDefaultInstance(),
           FileProgress.getDefaultInstance());
-
-  /** Smaller files are fetched whole, several at a time. */
-  private static final long MIN_FILE_BYTES = 4 << 20;
 
   /** The longest that a slow node delays a file. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -46,9 +44,7 @@ final class ChunkCopier {
   }
 
   void copyChunk(long projectId, FileChunk chunk) {
-    if (chunk.getFile().getSize() < MIN_FILE_BYTES) {
-      return;
-    }
+
     ChunkCopy request = ChunkCopy.newBuilder().setProjectId(projectId).setChunk(chunk).build();
     cluster.locate(projectId).nodes().stream()
         .filter(node -> !node.equals(cluster.nodeName()))

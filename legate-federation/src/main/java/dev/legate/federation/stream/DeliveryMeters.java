@@ -12,11 +12,15 @@ public final class DeliveryMeters {
   private final RateMeter recordRate = new RateMeter();
   private final RateMeter byteRate = new RateMeter();
   private final Counter sentBytes;
+  private final Counter messages;
+  private final Counter earlyRecords;
   private final Counter rollbacks;
   private final Timer deliveryTime;
 
   DeliveryMeters(MeterRegistry meters, String peer) {
     sentBytes = meters.counter("legate.stream.sent.bytes", "peer", peer);
+    messages = meters.counter("legate.stream.messages", "peer", peer);
+    earlyRecords = meters.counter("legate.stream.early.records");
     rollbacks = meters.counter("legate.stream.rewinds", "peer", peer);
     deliveryTime =
         Timer.builder("legate.stream.delivery")
@@ -37,6 +41,15 @@ public final class DeliveryMeters {
   void countBytes(long byteCount) {
     byteRate.add(byteCount);
     sentBytes.increment((double) byteCount);
+  }
+
+  void countMessage(long byteCount) {
+    messages.increment();
+    countBytes(byteCount);
+  }
+
+  void countEarlyRecords(int recordCount) {
+    earlyRecords.increment(recordCount);
   }
 
   void countRecord(long ageMillis) {

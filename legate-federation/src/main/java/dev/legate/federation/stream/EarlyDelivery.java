@@ -2,7 +2,6 @@ package dev.legate.federation.stream;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.rpc.RpcException;
@@ -15,7 +14,6 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
 import dev.legate.core.stream.LogView;
@@ -73,6 +71,7 @@ public final class EarlyDelivery {
   private final Scheduler scheduler;
   private final Clock clock;
   private final SiteTransport transport;
+  private final StreamReceiver receiver;
   private final Counter recordCounter;
 
   /** Only saves bytes: the receiver verifies that it has each record that is not sent again. */
@@ -85,12 +84,14 @@ public final class EarlyDelivery {
       Scheduler scheduler,
       Clock clock,
       SiteTransport transport,
+      StreamReceiver receiver,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.clock = clock;
     this.transport = transport;
+    this.receiver = receiver;
     this.recordCounter = meters.counter("legate.stream.early.records");
     transport.register(APPLY_EARLY, SiteTransport.Callers.PEERS, this::receive);
   }
@@ -190,24 +191,14 @@ public final class EarlyDelivery {
 
   private CommandResult receive(String sender, long projectId, Command received) {
     site.requireWritable();
-    if (site.catalog().getVersion() < received.getCatalogVersion()) {
-      throw new RefusedException(
-          Code.STREAM_GAP,
-          "catalog version %d has not arrived".formatted(received.getCatalogVersion()));
-    }
-    Command.Builder command =
-        site.newCommand(projectId)
+    receiver.commitCommand(
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setCatalogVersion(received.getCatalogVersion())
             .setApplyEarly(received.getApplyEarly())
-            .setForwarding(Forwarding.newBuilder().setSite(sender));
-    try (ProjectHandle project = cluster.read(projectId)) {
-      command.setObjects(
-          received.getObjects().toBuilder()
-              .setPruneEpoch(project.view().log().state().getPruneEpoch()));
-      if (Payloads.findMissing(project.objects(), received.getObjects(), Set.of()).isPresent()) {
-        throw new RefusedException(Code.STREAM_GAP, "the records build on objects in the backlog");
-      }
-    }
-    cluster.replicateFiles(projectId, received.getObjects());
-    return cluster.submit(command.build());
+            .setObjects(received.getObjects())
+            .setForwarding(Forwarding.newBuilder().setSite(sender)),
+        /* backlog= */ false);
+    return CommandResult.getDefaultInstance();
   }
 }

@@ -2,30 +2,21 @@ package dev.legate.federation.stream;
 
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Acknowledge;
-import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.stream.LogView;
-import dev.legate.core.stream.LoggedRecord;
-import dev.legate.core.stream.RecordParts;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
-import dev.legate.federation.proto.DeliveredRecord;
-import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.storage.Closures;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
-import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +41,7 @@ final class EffectRunner implements AutoCloseable {
   private final LocalSite site;
   private final SiteLog cluster;
   private final Scheduler scheduler;
-  private final Clock clock;
+  private final DeliverySender deliveries;
   private final SiteTransport transport;
   private final PeerLink link;
   private final DeliveryMeters meters;
@@ -68,7 +59,7 @@ final class EffectRunner implements AutoCloseable {
       LocalSite site,
       SiteLog cluster,
       Scheduler scheduler,
-      Clock clock,
+      DeliverySender deliveries,
       SiteTransport transport,
       PeerLink link,
       DeliveryMeters meters,
@@ -76,7 +67,7 @@ final class EffectRunner implements AutoCloseable {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.clock = clock;
+    this.deliveries = deliveries;
     this.transport = transport;
     this.link = link;
     this.meters = meters;
@@ -86,7 +77,7 @@ final class EffectRunner implements AutoCloseable {
   Reply run(Effect effect) {
     try {
       return switch (effect) {
-        case Effect.Deliver deliver -> new Reply.Delivered(sendDelivery(deliver));
+        case Effect.Deliver deliver -> new Reply.Delivered(deliveries.sendDelivery(deliver));
         case Effect.SendChunk chunk -> new Reply.Stored(sendChunk(chunk));
         case Effect.SendPart(long projectId, RecordPart part) -> {
           meters.countBytes(part.getData().size());
@@ -121,51 +112,6 @@ final class EffectRunner implements AutoCloseable {
   public void close() {
     closed = true;
     discardSnapshots(_ -> false);
-  }
-
-  private DeliveryResult sendDelivery(Effect.Deliver deliver) {
-    Route route = openRoute(deliver.projectId());
-    Delivery delivery =
-        cluster.readStale(deliver.projectId(), view -> readDelivery(view.log(), deliver));
-    meters.countBytes(delivery.getSerializedSize());
-    DeliveryResult result =
-        deliver.backlog()
-            ? route.sendBulk(StreamReceiver.DELIVER, delivery)
-            : route.send(StreamReceiver.DELIVER, delivery);
-    for (LoggedRecord logged : deliver.batch().records()) {
-      if (VersionVectors.covers(result.getApplied(), logged.record())) {
-        meters.countRecord(clock.millis() - logged.record().getTimeMillis());
-        Optional.ofNullable(deliver.repairs().get(logged.position()))
-            .ifPresent(closure ->
-                Closures.discardPayload(cluster.getObjects(deliver.projectId()), closure));
-      }
-    }
-    return result;
-  }
-
-  private static Delivery readDelivery(LogView log, Effect.Deliver deliver) {
-
-    Delivery.Builder delivery =
-        Delivery.newBuilder()
-            .setAfter(deliver.batch().after())
-            .setSenderApplied(log.getApplied())
-            .setBacklog(deliver.backlog())
-            .addAllFilesInFlight(deliver.filesInFlight());
-    for (LoggedRecord logged : deliver.batch().records()) {
-      DeliveredRecord.Builder delivered =
-          delivery
-              .addRecordsBuilder()
-              .setObjects(
-                  Objects.requireNonNullElseGet(
-                      deliver.repairs().get(logged.position()), () -> log.getPayload(logged)));
-      ApplyRecord.Builder content = RecordParts.describeDelivery(logged, RecordParts.PART_BYTES);
-      if (content.hasStoredRecord()) {
-        delivered.setStoredRecord(content.getStoredRecord());
-      } else {
-        delivered.setEncodedRecord(content.getEncodedRecord());
-      }
-    }
-    return delivery.build();
   }
 
   private ObjectPayload buildClosure(Effect.BuildClosure build) {
@@ -230,26 +176,23 @@ final class EffectRunner implements AutoCloseable {
   }
 
   private Reply storeAcknowledgements(Effect.StoreAcknowledgements store) {
-    if (store.rewind()) {
+    if (store.positions().values().stream().anyMatch(Acknowledge::getRewind)) {
       logger.warn(
           "Site {} lost acknowledged records of projects {}; sending them again",
           link.peer(),
           store.positions().keySet());
       meters.countRewind();
     }
-    Acknowledge.Builder acknowledge =
-        Acknowledge.newBuilder()
-            .setPeer(link.peer())
-            .setRewind(store.rewind())
-            .setRecovering(site.isRecovering());
+    boolean recovering = site.isRecovering();
     List<Command> commands = new ArrayList<>();
     store
         .positions()
-        .forEach((projectId, applied) ->
+        .forEach((projectId, acknowledge) ->
             commands.add(
                 Command.newBuilder()
                     .setProjectId(projectId)
-                    .setAcknowledge(acknowledge.setApplied(applied))
+                    .setAcknowledge(
+                        acknowledge.toBuilder().setPeer(link.peer()).setRecovering(recovering))
                     .build()));
     cluster.submitAll(commands);
     return new Reply.Done();

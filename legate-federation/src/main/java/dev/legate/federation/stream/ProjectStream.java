@@ -1,6 +1,7 @@
 package dev.legate.federation.stream;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal;
@@ -11,6 +12,7 @@ import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,17 +35,8 @@ final class ProjectStream {
   private static final long MIN_RETRY_DELAY_MILLIS = 50;
   private static final long MAX_RETRY_DELAY_MILLIS = 3000;
 
-  /** Lets the next records of a busy project share one delivery. */
-  private static final long LINGER_MILLIS = 25;
-
-  /** An older record is backlog, and needs the receiver's credit. */
-  private static final long MAX_LIVE_AGE_MILLIS = 5000;
-
   /** A larger record, such as an import, is backlog from the start. */
   private static final long MAX_LIVE_BYTES = 64 << 20;
-
-  /** A live delivery follows files up to this size at once, which saves it a round trip. */
-  private static final long MAX_PIPELINED_FILE_BYTES = 1 << 20;
 
   /** What the next request of a stream must wait for. */
   enum Demand {
@@ -53,9 +46,6 @@ final class ProjectStream {
     WINDOW,
     WINDOW_AND_CREDIT
   }
-
-  /** The log position of the first record that a commit appended at {@code timeMillis}. */
-  private record Append(long position, long timeMillis) {}
 
   /** A batch whose delivery has not left. It need not wait for replies if it is pipelined. */
   private record PlannedBatch(
@@ -76,8 +66,9 @@ final class ProjectStream {
 
   private final StreamContext context;
   private final long projectId;
-  private final Deque<Append> recentAppends = new ArrayDeque<>();
+  private final RecentAppends appends;
   private final Deque<PlannedBatch> planned = new ArrayDeque<>();
+  private LiveOvertaker overtaker;
   private VersionVector plannedEnd = VersionVector.getDefaultInstance();
   private Map<Long, ObjectPayload> repairs = Map.of();
 
@@ -89,23 +80,33 @@ final class ProjectStream {
   private int inFlightCount;
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private long retryMillis;
-  private long lingerEndMillis;
+
   private long urgentPosition;
   private String peerFault = "";
 
   ProjectStream(StreamContext context, long projectId) {
     this.context = context;
     this.projectId = projectId;
+    this.appends = new RecentAppends(context);
+    this.overtaker = new LiveOvertaker(context, projectId, appends);
   }
 
   void recordAppend(long position) {
-    discardOldAppends();
-    recentAppends.add(new Append(position, context.nowMillis()));
+    appends.addAppend(position);
+  }
+
+  void recordDisconnection() {
+    restart();
+    close();
+    overtaker = new LiveOvertaker(context, projectId, appends);
+  }
+
+  void close() {
+    overtaker.close();
   }
 
   void expedite(long position) {
     urgentPosition = Math.max(urgentPosition, position);
-    lingerEndMillis = 0;
   }
 
   boolean isUrgent() {
@@ -119,7 +120,7 @@ final class ProjectStream {
 
   /** Returns the time before which the stream reads no further records. */
   long getResumeMillis() {
-    return Math.max(retryMillis, lingerEndMillis);
+    return retryMillis;
   }
 
   /** Returns whether the stream can be forgotten, given that it has no demand. */
@@ -159,6 +160,11 @@ final class ProjectStream {
     return next.findUnsent()
         .map(transfer -> takePiece(next.batch(), transfer, chunkBytes))
         .orElseGet(this::takeDelivery);
+  }
+
+  /** Returns a delivery of new records that need not wait while the stream does. */
+  Optional<Request> takeEarlyRequest() {
+    return context.isPeerPrimary() ? overtaker.takeRequest(plannedEnd) : Optional.empty();
   }
 
   private Optional<PlannedBatch> findActiveBatch() {
@@ -204,7 +210,12 @@ final class ProjectStream {
     }
     List<StoredFile> files = List.copyOf(named);
     boolean live = isLive(batch);
-    boolean pipelined = live && transfers.isEmpty() && sumSizes(files) <= MAX_PIPELINED_FILE_BYTES;
+    // Following the files at once saves a round trip. If they fail, the delivery holds its share of
+    // the window until it times out.
+    boolean pipelined =
+        transfers.isEmpty()
+            && (live
+                || batch.computeCost() - sumSizes(files) <= context.settings().partBytes() / 4);
     files.forEach(file -> transfers.add(Transfer.ofFile(projectId, file)));
     return new PlannedBatch(
         batch, context.getAcknowledged(projectId, log), live, files, transfers, pipelined);
@@ -212,18 +223,8 @@ final class ProjectStream {
 
   /** The catalog never waits for credit, because deliveries that hold credit wait for it. */
   private boolean isLive(Batch batch) {
-    discardOldAppends();
     return projectId == ProjectView.CATALOG_ID
-        || (!recentAppends.isEmpty()
-            && recentAppends.element().position() <= batch.getFirstPosition()
-            && batch.computeCost() <= MAX_LIVE_BYTES);
-  }
-
-  private void discardOldAppends() {
-    while (!recentAppends.isEmpty()
-        && context.nowMillis() - recentAppends.element().timeMillis() >= MAX_LIVE_AGE_MILLIS) {
-      recentAppends.remove();
-    }
+        || (appends.isLive(batch.getFirstPosition()) && batch.computeCost() <= MAX_LIVE_BYTES);
   }
 
   private Request takePiece(Batch batch, Transfer transfer, int chunkBytes) {
@@ -248,14 +249,13 @@ final class ProjectStream {
     PlannedBatch next = planned.remove();
     Batch batch = next.batch();
     inFlightCount++;
-    if (next.live()
-        && batch.computeCost() < context.settings().partBytes() / 2
-        && batch.getFirstPosition() > urgentPosition) {
-      lingerEndMillis = context.nowMillis() + LINGER_MILLIS;
-    }
+    Delivery header =
+        Delivery.newBuilder()
+            .setBacklog(!next.live())
+            .addAllFilesInFlight(next.pipelined() ? next.files() : List.of())
+            .build();
     return createRequest(
-        new Effect.Deliver(
-            projectId, batch, !next.live(), next.pipelined() ? next.files() : List.of(), repairs),
+        new Effect.Deliver(projectId, batch, header, repairs),
         Math.clamp(batch.computeCost() - sumSizes(next.files()), 0, RecordParts.MAX_COMMAND_BYTES),
         Reply.Delivered.class,
         reply -> handleResult(batch, reply.result(), next.acknowledged()));
@@ -271,7 +271,9 @@ final class ProjectStream {
       fail("the peer lost records that it had acknowledged");
       context.discardAcknowledgement(projectId);
       runExclusively(
-          new Effect.StoreAcknowledgements(Map.of(projectId, applied), /* rewind= */ true),
+          new Effect.StoreAcknowledgements(
+              Map.of(
+                  projectId, Acknowledge.newBuilder().setApplied(applied).setRewind(true).build())),
           Reply.Done.class,
           _ -> {});
       return;
@@ -335,7 +337,7 @@ final class ProjectStream {
   }
 
   /** Starts again from the acknowledged position, and ignores the replies that are still due. */
-  void restart() {
+  private void restart() {
     attempt++;
     planned.clear();
     plannedEnd = VersionVector.getDefaultInstance();

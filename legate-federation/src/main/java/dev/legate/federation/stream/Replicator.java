@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -41,9 +42,11 @@ public final class Replicator {
 
   private static final int MIN_REQUESTS_PER_WINDOW = 8;
 
+  /** New records wait up to this long after the previous ones, so that they share a message. */
+  private static final long LINGER_MILLIS = 10;
+
   /** {@code partBytes} is the size of a record's parts, and the least limit of other requests. */
-  public record Settings(
-      String peer, int partBytes, long minWindowBytes, Duration acknowledgementInterval) {}
+  public record Settings(String peer, int partBytes, Duration acknowledgementInterval) {}
 
   /** The replicator's view of its site. */
   public interface Environment {
@@ -52,6 +55,8 @@ public final class Replicator {
 
     /** Returns whether {@code site} is the peer, or lies behind it. */
     boolean isReachedThroughPeer(String site);
+
+    boolean isPeerPrimary();
 
     /** Reports the end of a request that used the window. */
     void countBytes(long costBytes, boolean backlog);
@@ -75,6 +80,7 @@ public final class Replicator {
   private final AdaptiveWindow window;
   private final Map<Long, Entry> entries = new HashMap<>();
   private final SequencedSet<Entry> changed = new LinkedHashSet<>();
+  private final Set<Entry> appended = new LinkedHashSet<>();
   private final NavigableSet<Entry> paused = createQueue(entry -> entry.resumeMillis);
   private final NavigableSet<Entry> live = createQueue(entry -> entry.sentBytes);
   private final NavigableSet<Entry> urgent = createQueue(entry -> entry.sentBytes);
@@ -83,11 +89,13 @@ public final class Replicator {
   private double nextCreditMillis;
   private long urgentLeadBytes;
   private long nextStoreMillis;
+  private long lingerEndMillis;
 
-  public Replicator(Settings settings, Environment environment, StreamProgress progress) {
+  public Replicator(
+      Settings settings, Environment environment, AdaptiveWindow window, StreamProgress progress) {
     this.environment = environment;
     this.context = new StreamContext(settings, environment, progress);
-    this.window = new AdaptiveWindow(settings.minWindowBytes());
+    this.window = window;
   }
 
   /** Sets the monotonic time of the events and polls that follow. */
@@ -108,7 +116,7 @@ public final class Replicator {
     entries
         .values()
         .forEach(entry -> {
-          entry.stream.restart();
+          entry.stream.recordDisconnection();
           List.of(paused, live, urgent).forEach(queue -> queue.remove(entry));
           backlog.add(entry);
         });
@@ -116,12 +124,16 @@ public final class Replicator {
 
   /** Reports that a commit has just appended records from {@code position} on. */
   public void recordAppend(long projectId, long position) {
-    markChanged(projectId).recordAppend(position);
+    Entry entry = getEntry(projectId);
+    entry.stream.recordAppend(position);
+    appended.add(entry);
   }
 
   /** Reports that a user waits for the records up to {@code position}. */
   public void expedite(long projectId, long position) {
-    markChanged(projectId).expedite(position);
+    Entry entry = getEntry(projectId);
+    entry.stream.expedite(position);
+    changed.add(entry);
   }
 
   /** Reports an outbox that no commit announced: after a cut, an election or a rewind. */
@@ -149,6 +161,10 @@ public final class Replicator {
     List<Request> requests = new ArrayList<>();
     while (!paused.isEmpty() && paused.first().resumeMillis <= context.nowMillis()) {
       changed.add(paused.removeFirst());
+    }
+    if (!appended.isEmpty() && lingerEndMillis <= context.nowMillis()) {
+      lingerEndMillis = context.nowMillis() + LINGER_MILLIS;
+      changed.addAll(appended);
     }
     while (true) {
       if (!changed.isEmpty()) {
@@ -178,6 +194,7 @@ public final class Replicator {
   /** Returns when to poll again if no event comes first. */
   public long getNextPollMillis() {
     return Longs.min(
+        appended.isEmpty() ? Long.MAX_VALUE : lingerEndMillis,
         paused.isEmpty() ? Long.MAX_VALUE : paused.first().resumeMillis,
         hasBacklog() && window.hasRoom(context.nowMillis())
             ? (long) Math.ceil(nextCreditMillis)
@@ -187,7 +204,7 @@ public final class Replicator {
 
   /** Takes the stream's next request if {@code available} suffices, and otherwise queues it. */
   private Optional<Request> advanceStream(Entry entry, Demand available) {
-    List.of(paused, live, urgent, backlog).forEach(queue -> queue.remove(entry));
+    List.of(appended, paused, live, urgent, backlog).forEach(queue -> queue.remove(entry));
     int partBytes = context.settings().partBytes();
     int requestBytes =
         Math.clamp(
@@ -196,18 +213,12 @@ public final class Replicator {
             MAX_PARTS_PER_REQUEST * partBytes);
     Demand demand = entry.stream.planRequest(requestBytes);
     if (demand == Demand.NONE || demand.compareTo(available) > 0) {
+      Optional<Request> early = entry.stream.takeEarlyRequest();
       enqueueStream(entry, demand);
-      return Optional.empty();
+      return early.map(request -> resumeAfter(request, entry));
     }
     boolean wasUrgent = entry.stream.isUrgent();
-    Request request =
-        afterCompletion(
-            entry.stream.takeRequest(partBytes),
-            () -> {
-              if (entry.equals(entries.get(entry.projectId))) {
-                changed.add(entry);
-              }
-            });
+    Request request = resumeAfter(entry.stream.takeRequest(partBytes), entry);
     changed.add(entry);
     if (demand == Demand.IMMEDIATE) {
       return Optional.of(request);
@@ -219,6 +230,16 @@ public final class Replicator {
     return Optional.of(chargeWindow(request, demand == Demand.WINDOW_AND_CREDIT));
   }
 
+  private Request resumeAfter(Request request, Entry entry) {
+    return afterCompletion(
+        request,
+        () -> {
+          if (entry.equals(entries.get(entry.projectId))) {
+            changed.add(entry);
+          }
+        });
+  }
+
   private void enqueueStream(Entry entry, Demand demand) {
     entry.resumeMillis = entry.stream.getResumeMillis();
     if (demand == Demand.WINDOW) {
@@ -226,6 +247,7 @@ public final class Replicator {
     } else if (demand == Demand.WINDOW_AND_CREDIT) {
       (entry.stream.isUrgent() ? urgent : backlog).add(entry);
     } else if (entry.stream.isFinished()) {
+      entry.stream.close();
       entries.remove(entry.projectId);
     } else if (entry.resumeMillis > context.nowMillis()) {
       paused.add(entry);
@@ -256,12 +278,6 @@ public final class Replicator {
 
   private boolean hasBacklog() {
     return !urgent.isEmpty() || !backlog.isEmpty();
-  }
-
-  private ProjectStream markChanged(long projectId) {
-    Entry entry = getEntry(projectId);
-    changed.add(entry);
-    return entry.stream;
   }
 
   private Entry getEntry(long projectId) {

@@ -1,21 +1,25 @@
 package dev.legate.federation.stream;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.federation.FederationConfig;
-import dev.legate.federation.link.FlowControl;
+import dev.legate.federation.link.AdaptiveWindow;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,8 @@ final class ReplicatorDriver implements Replicator.Environment {
   private final SiteCluster cluster;
   private final Scheduler scheduler;
   private final PeerLink link;
+  private final DeliverySender deliveries;
+  private final AdaptiveWindow window;
   private final EffectRunner effects;
   private final Replicator replicator;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -58,16 +64,16 @@ final class ReplicatorDriver implements Replicator.Environment {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.link = link;
+    this.deliveries = new DeliverySender(cluster, clock, transport, link, meters);
+    this.window = link.flowControl().createWindow();
     this.effects =
-        new EffectRunner(site, cluster, scheduler, clock, transport, link, meters, progress);
+        new EffectRunner(site, cluster, scheduler, deliveries, transport, link, meters, progress);
     this.replicator =
         new Replicator(
             new Replicator.Settings(
-                link.peer(),
-                RecordParts.PART_BYTES,
-                FlowControl.MIN_WINDOW_BYTES,
-                config.acknowledgementInterval()),
+                link.peer(), RecordParts.PART_BYTES, config.acknowledgementInterval()),
             this,
+            window,
             progress);
   }
 
@@ -91,7 +97,8 @@ final class ReplicatorDriver implements Replicator.Environment {
 
   /** Returns when {@code active} is false. Nothing is sent unless {@code sending} is true. */
   void run(BooleanSupplier active, BooleanSupplier sending) {
-    try (effects) {
+    try (effects;
+        window) {
       boolean wasSending = false;
       while (active.getAsBoolean()) {
         long waitMillis = MAX_WAIT_MILLIS;
@@ -99,7 +106,7 @@ final class ReplicatorDriver implements Replicator.Environment {
           wasSending = true;
           replicator.updateLink(
               link.flowControl().getCreditBytesPerSecond(), link.flowControl().isLinkQueueing());
-          replicator.poll().forEach(this::startRequest);
+          startRequests(replicator.poll());
           waitMillis =
               Math.min(waitMillis, replicator.getNextPollMillis() - uptime.elapsed().toMillis());
         } else if (wasSending) {
@@ -134,6 +141,11 @@ final class ReplicatorDriver implements Replicator.Environment {
   }
 
   @Override
+  public boolean isPeerPrimary() {
+    return !site.topology().isPrimary();
+  }
+
+  @Override
   public void countBytes(long costBytes, boolean backlog) {
     link.flowControl().countStreamBytes(costBytes, backlog);
   }
@@ -144,6 +156,57 @@ final class ReplicatorDriver implements Replicator.Environment {
     events.drainTo(batch);
     replicator.setTime(uptime.elapsed().toMillis());
     batch.forEach(Runnable::run);
+  }
+
+  private void startRequests(List<Request> requests) {
+    Map<DeliverySender.BundleKey, Map<Long, Request>> bundles = new HashMap<>();
+    for (Request request : requests) {
+      boolean bundled =
+          deliveries
+              .findBundleKey(request.effect())
+              .map(key -> bundles.computeIfAbsent(key, _ -> new HashMap<>()))
+              .filter(
+                  bundle -> bundle.putIfAbsent(getDelivery(request).projectId(), request) == null)
+              .isPresent();
+      if (!bundled) {
+        startRequest(request);
+      }
+    }
+    bundles
+        .values()
+        .forEach(bundle ->
+            Iterables.partition(bundle.values(), DeliverySender.MAX_BUNDLE_SIZE)
+                .forEach(this::startBundle));
+  }
+
+  /** A delivery that gets no result, for whatever reason, is repeated alone. */
+  private void startBundle(List<Request> requests) {
+    if (requests.size() == 1) {
+      startRequest(requests.getFirst());
+      return;
+    }
+    scheduler.start(
+        "replicate to " + link.peer(),
+        () -> {
+          Map<Long, DeliveryResult> results = new HashMap<>();
+          try {
+            results.putAll(
+                deliveries.sendBundle(Lists.transform(requests, ReplicatorDriver::getDelivery)));
+          } finally {
+            for (Request request : requests) {
+              Optional.ofNullable(results.get(getDelivery(request).projectId()))
+                  .ifPresentOrElse(
+                      result ->
+                          events.add(
+                              () -> request.completion().accept(new Reply.Delivered(result))),
+                      () -> startRequest(request));
+            }
+          }
+        });
+  }
+
+  private static Effect.Deliver getDelivery(Request request) {
+    return (Effect.Deliver) request.effect();
   }
 
   private void startRequest(Request request) {

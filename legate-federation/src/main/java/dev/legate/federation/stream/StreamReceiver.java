@@ -1,62 +1,52 @@
 package dev.legate.federation.stream;
 
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
-import com.google.protobuf.ByteString;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
-import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.RecordListener;
+import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.StoredFile;
-import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Retirement;
-import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.RecordParts;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
-import dev.legate.federation.link.BacklogGate;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.federation.proto.DeliveredRecord;
+import dev.legate.federation.proto.BundleResult;
 import dev.legate.federation.proto.Delivery;
+import dev.legate.federation.proto.DeliveryBundle;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.FileProgress;
-import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.proto.SnapshotDelivery;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.ProjectWatcher;
-import dev.legate.storage.BlobPacker;
-import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.scheduler.Scheduler;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
-/** Applies what peers deliver, once its predecessors, catalog version and content are here. */
-public final class StreamReceiver {
+/** Serves the requests of peers' streams, each with the {@link Receiver} of its project's shard. */
+public final class StreamReceiver implements RecordListener {
   static final SiteMethod<Delivery, DeliveryResult> DELIVER =
       new SiteMethod<>("Deliver", Delivery.parser(), DeliveryResult.parser());
+
+  static final SiteMethod<DeliveryBundle, BundleResult> DELIVER_BUNDLE =
+      new SiteMethod<>("DeliverBundle", DeliveryBundle.parser(), BundleResult.parser());
 
   /** Answers with the index of the next part that the receiver lacks. */
   static final SiteMethod<RecordPart, Int32Value> STORE_PART =
@@ -65,36 +55,29 @@ public final class StreamReceiver {
   static final SiteMethod<SnapshotDelivery, Empty> INSTALL_SNAPSHOT =
       new SiteMethod<>("InstallSnapshot", SnapshotDelivery.parser(), Empty.parser());
 
-  /** The records that can be applied now, and what the one after them lacks. */
-  private record Plan(
-      VersionVector received,
-      long pruneEpoch,
-      List<IncomingRecord> records,
-      Optional<MissingContent> missing) {}
+  /** The longest that one delivery of a bundle withholds the answers to the others. */
+  private static final Duration BUNDLE_TIMEOUT = Duration.ofMillis(250);
 
   private final LocalSite site;
   private final SiteCluster cluster;
-  private final FederationConfig config;
-  private final ProjectWatcher watcher;
-  private final BacklogGate backlogGate;
+  private final Scheduler scheduler;
   private final FileReceiver files;
   private final ChunkCopier copier;
-  private final WaitingDeliveries waiting = new WaitingDeliveries();
+  private final LoadingCache<Integer, ReceiverDriver> driversByShard;
 
   public StreamReceiver(
-      LocalSite site,
-      SiteCluster cluster,
-      FederationConfig config,
-      Scheduler scheduler,
-      ProjectWatcher watcher,
-      BacklogGate backlogGate) {
+      LocalSite site, SiteCluster cluster, FederationConfig config, Scheduler scheduler) {
     this.site = site;
     this.cluster = cluster;
-    this.config = config;
-    this.watcher = watcher;
-    this.backlogGate = backlogGate;
+    this.scheduler = scheduler;
     this.files = new FileReceiver(cluster, config);
     this.copier = new ChunkCopier(cluster, scheduler, files);
+    ContentStore content = new ContentStore(cluster, files);
+    Duration waitTimeout = config.progressTimeout().dividedBy(3);
+    this.driversByShard =
+        Caffeine.newBuilder()
+            .build(shardId ->
+                new ReceiverDriver(shardId, site, cluster, scheduler, content, waitTimeout));
   }
 
   public void registerMethods(SiteTransport transport) {
@@ -110,198 +93,91 @@ public final class StreamReceiver {
         STORE_PART,
         Callers.PEERS_AND_RETIRED_SITES,
         (_, projectId, part) -> storePart(projectId, part));
-    transport.register(DELIVER, Callers.PEERS_AND_RETIRED_SITES, this::receiveDelivery);
+    transport.register(
+        DELIVER,
+        Callers.PEERS_AND_RETIRED_SITES,
+        (sender, projectId, delivery) ->
+            runRequest(
+                projectId, receiver -> receiver.receiveDelivery(sender, projectId, delivery)));
+    transport.register(
+        DELIVER_BUNDLE,
+        Callers.PEERS_AND_RETIRED_SITES,
+        (sender, _, bundle) -> receiveBundle(sender, bundle));
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotChunk);
   }
 
-  private DeliveryResult receiveDelivery(String sender, long projectId, Delivery delivery) {
-    if (isPurged(projectId)) {
-      // The project was purged here before the sender stored its last acknowledgement.
-      return DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build();
+  @Override
+  public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
+    driversByShard.asMap().values().forEach(driver -> driver.signalCommit(projectId));
+  }
+
+  /** Commits a peer's command once its objects are durable here, or throws the refusal. */
+  void commitCommand(Command.Builder command, boolean backlog) {
+    DeliveryResult result =
+        runRequest(
+            command.getProjectId(), receiver -> receiver.receiveCommand(command.build(), backlog));
+    if (result.hasRefusal()) {
+      throw new RefusedException(result.getRefusal());
     }
-    try {
-      requireSameHistory(sender, projectId, delivery.getSenderApplied());
-      delivery.getFilesInFlightList().forEach(file -> files.awaitFile(projectId, file));
-      List<IncomingRecord> records =
-          awaitDependencies(
-              new StreamKey(projectId, sender),
-              delivery.getBacklog() ? storeBulkContent(projectId, delivery) : delivery);
-      return records.isEmpty()
-          ? readResult(projectId).build()
-          : applyRecords(sender, projectId, records, delivery.getBacklog());
-    } catch (RefusedException e) {
-      return readResult(projectId).setRefusal(e.getRefusal()).build();
+    if (result.hasMissing()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s lacks objects or files that the command %s needs"
+              .formatted(site.name(), command.getKindCase()));
     }
   }
 
+  private DeliveryResult runRequest(
+      long projectId, Function<Receiver, Future<DeliveryResult>> request) {
+    ReceiverDriver driver = driversByShard.get(cluster.locate(projectId).shardId());
+    return driver.awaitResult(projectId, driver.callReceiver(request));
+  }
+
+  private BundleResult receiveBundle(String sender, DeliveryBundle bundle) {
+    BundleResult.Builder answer = BundleResult.newBuilder();
+    ListMultimap<Integer, Long> projectIdsByShard = ArrayListMultimap.create();
+    for (long projectId : bundle.getDeliveriesMap().keySet()) {
+      if (cluster.isLocal(projectId)) {
+        ShardLocation shard = cluster.locate(projectId);
+        projectIdsByShard.put(shard.shardId(), projectId);
+        answer.putPreferredNodes(projectId, shard.nodes().getFirst());
+      }
+    }
+    Map<Long, Future<DeliveryResult>> results = new HashMap<>();
+    projectIdsByShard
+        .asMap()
+        .forEach((shardId, projectIds) ->
+            results.putAll(
+                driversByShard
+                    .get(shardId)
+                    .callReceiver(receiver ->
+                        Maps.toMap(
+                            projectIds,
+                            id ->
+                                receiver.receiveDelivery(
+                                    sender, id, bundle.getDeliveriesOrThrow(id))))));
+    Deadline deadline = Deadline.after(BUNDLE_TIMEOUT);
+    projectIdsByShard.forEach((shardId, projectId) -> {
+      Future<DeliveryResult> result = requireNonNull(results.get(projectId));
+      if (!Blocking.awaitDone(result, deadline.getRemaining())) {
+        // A delivery times out only while a thread waits for it.
+        scheduler.start(
+            "finish a delivery", () -> driversByShard.get(shardId).awaitResult(projectId, result));
+      } else if (result.state() == Future.State.SUCCESS) {
+        answer.putResults(projectId, result.resultNow());
+      }
+    });
+    return answer.build();
+  }
+
   private Int32Value storePart(long projectId, RecordPart part) {
-    if (!isPurged(projectId)) {
-      commit(
-          projectId,
-          List.of(site.newCommand(projectId).setStoreRecordPart(part).build()),
+    if (cluster.readStale(projectId, ProjectView::exists) || !site.isDeleted(projectId)) {
+      commitCommand(
+          Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part),
           /* backlog= */ true);
     }
     return Int32Value.of(
         cluster.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
-  }
-
-  private boolean isPurged(long projectId) {
-    return !cluster.readStale(projectId, ProjectView::exists) && site.isDeleted(projectId);
-  }
-
-  /** Linearizable, because a sender takes a position that is too low for a rollback. */
-  private DeliveryResult.Builder readResult(long projectId) {
-    return cluster.read(
-        projectId,
-        view ->
-            DeliveryResult.newBuilder()
-                .setApplied(Retirement.getReceived(view))
-                .setSnapshotIncomplete(view.log().state().getNextSnapshotChunk() > 0));
-  }
-
-  private void requireSameHistory(String sender, long projectId, VersionVector senderApplied) {
-    Acknowledge acknowledge =
-        Acknowledge.newBuilder()
-            .setPeer(sender)
-            .setApplied(senderApplied)
-            .setRecovering(site.isRecovering())
-            .build();
-    // This node may merely lag, so the state machine decides, and stops the project if it agrees.
-    if (cluster.readStale(projectId, view -> Divergence.find(view, acknowledge)).isPresent()) {
-      requireAccepted(
-          cluster.submit(site.newCommand(projectId).setAcknowledge(acknowledge).build()));
-    }
-  }
-
-  /** Runs before the wait for predecessors, so that a project's deliveries do this concurrently. */
-  private Delivery storeBulkContent(long projectId, Delivery delivery) {
-    ProjectObjects objects = cluster.getObjects(projectId);
-    Delivery.Builder packed = delivery.toBuilder();
-    try {
-      List<ObjectPayload> payloads =
-          BlobPacker.packBlobs(
-              objects, Lists.transform(delivery.getRecordsList(), DeliveredRecord::getObjects));
-      Set<StoredFile> named = new LinkedHashSet<>();
-      for (int index = 0; index < payloads.size(); index++) {
-        packed.getRecordsBuilder(index).setObjects(payloads.get(index));
-        named.addAll(payloads.get(index).getFilesList());
-      }
-      for (StoredFile file : named) {
-        if (objects.files().has(file)) {
-          cluster.replicateFiles(projectId, ObjectPayload.newBuilder().addFiles(file).build());
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return packed.build();
-  }
-
-  /** Returns the records to apply, which may include those of later deliveries. */
-  private List<IncomingRecord> awaitDependencies(StreamKey key, Delivery delivery) {
-    WaitingDeliveries.Entry entry = new WaitingDeliveries.Entry(delivery);
-    awaitCatalog(key.projectId(), entry.getCatalogVersion());
-    waiting.add(key, entry);
-    try {
-      awaitPredecessors(key.projectId(), delivery.getAfter());
-    } finally {
-      waiting.remove(key, entry);
-    }
-    return waiting.takeGroup(
-        key, entry, cluster.readStale(key.projectId(), Retirement::getReceived));
-  }
-
-  private void awaitPredecessors(long projectId, VersionVector after) {
-    Predicate<ProjectView> readyOrStopped =
-        view ->
-            VersionVectors.covers(Retirement.getReceived(view), after)
-                || !view.log().state().getStreamFault().isEmpty();
-    if (!watcher.awaitCondition(projectId, getWaitTimeout(), readyOrStopped)) {
-      throw new RefusedException(Code.STREAM_GAP, "an earlier delivery did not arrive");
-    }
-  }
-
-  private void awaitCatalog(long projectId, long version) {
-    if (projectId != CATALOG_ID
-        && site.catalog().getVersion() < version
-        && !watcher.awaitCondition(
-            CATALOG_ID, getWaitTimeout(), view -> new CatalogView(view).getVersion() >= version)) {
-      throw new RefusedException(
-          Code.STREAM_GAP, "catalog version %d did not arrive".formatted(version));
-    }
-  }
-
-  private DeliveryResult applyRecords(
-      String sender, long projectId, List<IncomingRecord> records, boolean backlog) {
-    Plan plan = createPlan(cluster.readStale(projectId), records);
-    while (true) {
-      VersionVector applied = commitPlan(sender, projectId, plan, backlog);
-      DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(applied);
-      if (plan.missing().isEmpty()) {
-        return result.build();
-      }
-      if (plan.records().isEmpty()) {
-        return result.setMissing(plan.missing().get()).build();
-      }
-      // The missing objects may have been inside a pack of the records just applied.
-      plan = createPlan(cluster.read(projectId), records);
-    }
-  }
-
-  private static Plan createPlan(ProjectHandle project, List<IncomingRecord> records) {
-    try (project) {
-      VersionVector received = Retirement.getReceived(project.view());
-      long pruneEpoch = project.view().log().state().getPruneEpoch();
-      List<IncomingRecord> applicable = new ArrayList<>();
-      // Only within one origin's stream does a record apply strictly after its predecessors.
-      SetMultimap<String, ByteString> pendingIdsByOrigin = HashMultimap.create();
-      for (IncomingRecord incoming : records) {
-        if (VersionVectors.covers(received, incoming.header())) {
-          continue;
-        }
-        Set<ByteString> pendingIds = pendingIdsByOrigin.get(incoming.header().getOrigin());
-        Optional<MissingContent> missing =
-            Payloads.findMissing(project.objects(), incoming.objects(), pendingIds);
-        if (missing.isPresent()) {
-          return new Plan(received, pruneEpoch, applicable, missing);
-        }
-        applicable.add(incoming);
-        incoming.objects().getObjectsList().forEach(object -> pendingIds.add(object.getId()));
-      }
-      return new Plan(received, pruneEpoch, applicable, Optional.empty());
-    }
-  }
-
-  private VersionVector commitPlan(String sender, long projectId, Plan plan, boolean backlog) {
-    if (plan.records().isEmpty()) {
-      return plan.received();
-    }
-    boolean recovering = site.isRecovering();
-    Command template = site.newCommand(projectId).build();
-    VersionVector applied = plan.received();
-    List<Command> commands = new ArrayList<>();
-    for (IncomingRecord incoming : plan.records()) {
-      Command.Builder command =
-          template.toBuilder()
-              .setApplyRecord(incoming.toApplyRecord().setSender(sender).setRecovering(recovering));
-      if (incoming.objects().getSerializedSize() > 0) {
-        command.setObjects(incoming.objects().toBuilder().setPruneEpoch(plan.pruneEpoch()));
-        cluster.replicateFiles(projectId, incoming.objects());
-      }
-      commands.add(command.build());
-      applied = incoming.addTo(applied);
-    }
-    commit(projectId, commands, backlog);
-    return applied;
-  }
-
-  private void commit(long projectId, List<Command> commands, boolean backlog) {
-    Supplier<List<CommandResult>> commit = () -> cluster.submitAll(commands);
-    List<CommandResult> results =
-        backlog
-            ? backlogGate.runCommit(cluster.locate(projectId).shardId(), getWaitTimeout(), commit)
-            : commit.get();
-    results.forEach(RefusedException::requireAccepted);
   }
 
   private Empty installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {
@@ -309,20 +185,15 @@ public final class StreamReceiver {
       throw new RefusedException(
           Code.FORBIDDEN, "the primary accepts a snapshot only after it was restored");
     }
-    Command.Builder command = site.newCommand(projectId).setInstallSnapshot(delivery.getChunk());
-    ObjectPayload objects = delivery.getObjects();
-    if (objects.getSerializedSize() > 0) {
-      if (Payloads.findMissing(cluster.getObjects(projectId), objects, Set.of()).isPresent()) {
-        throw new RefusedException(Code.UNAVAILABLE, "a file of the snapshot did not arrive");
-      }
-      cluster.replicateFiles(projectId, objects);
-      command.setObjects(objects);
+    Command.Builder command =
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setInstallSnapshot(
+                delivery.getChunk().toBuilder().setMayRespond(!site.isRecovering()));
+    if (delivery.getObjects().getSerializedSize() > 0) {
+      command.setObjects(delivery.getObjects());
     }
-    requireAccepted(cluster.submit(command.build()));
+    commitCommand(command, /* backlog= */ true);
     return Empty.getDefaultInstance();
-  }
-
-  private Duration getWaitTimeout() {
-    return config.progressTimeout().dividedBy(3);
   }
 }

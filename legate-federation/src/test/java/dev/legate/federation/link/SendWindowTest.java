@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SendWindowTest {
   private static final long WINDOW_BYTES = 100;
 
-  private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private final SendWindow window = new SendWindow(new AdaptiveWindow(WINDOW_BYTES, List.of()));
   private final List<String> admitted = new CopyOnWriteArrayList<>();
   private final Flow large = new Flow();
   private final Permit wholeWindow = window.acquire(large, 10 * WINDOW_BYTES);

@@ -1,24 +1,17 @@
 package dev.legate.federation.stream;
 
-import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.FormatVersion;
-import dev.legate.core.ProjectView;
-import dev.legate.core.ShardStateMachine;
-import dev.legate.core.ShardView;
-import dev.legate.core.kv.MemoryStore;
-import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.link.AdaptiveWindow;
+import dev.legate.federation.link.ByteBudget;
 import dev.legate.federation.proto.DeliveryResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +27,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ReplicatorTest {
-  private static final String PEER = "bangalore";
+  private static final String PEER = MemorySite.REPLICA;
   private static final int CHUNK_BYTES = 100_000;
 
   @Property(tries = 200)
@@ -144,11 +137,12 @@ class ReplicatorTest {
 
   /** A primary's state machine and replicator, and a peer that keeps only positions and sizes. */
   private static final class Link implements Replicator.Environment {
-    final MemoryStore store = new MemoryStore();
+    final MemorySite site = new MemorySite(MemorySite.PRIMARY);
     final Replicator replicator =
         new Replicator(
-            new Replicator.Settings(PEER, CHUNK_BYTES, 4L * CHUNK_BYTES, Duration.ofMillis(250)),
+            new Replicator.Settings(PEER, CHUNK_BYTES, Duration.ofMillis(250)),
             this,
+            new AdaptiveWindow(4L * CHUNK_BYTES, List.of(new ByteBudget(48 << 20))),
             new StreamProgress(Duration.ofMinutes(1)));
     final List<Request> inFlight = new ArrayList<>();
     final Map<StoredFile, Long> storedBytes = new HashMap<>();
@@ -156,26 +150,11 @@ class ReplicatorTest {
     long nowMillis;
     long receivedBytes;
     boolean snapshotIncomplete;
-    int fileCount;
 
     @CanIgnoreReturnValue
     StoredFile addFile(long projectId, long size, boolean live) {
       long position = readLog(projectId).state().getPosition() + 1;
-      StoredFile file =
-          StoredFile.newBuilder()
-              .setKind(StoredFile.Kind.LFS)
-              .setSha256("file" + fileCount++)
-              .setSize(size)
-              .build();
-      commit(
-          projectId,
-          Command.newBuilder()
-              .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites(PEER)));
-      commit(
-          projectId,
-          Command.newBuilder()
-              .setAddLfsObjects(true)
-              .setObjects(ObjectPayload.newBuilder().addFiles(file)));
+      StoredFile file = site.addFile(projectId, size);
       if (live) {
         replicator.recordAppend(projectId, position);
       }
@@ -204,7 +183,7 @@ class ReplicatorTest {
     }
 
     List<Long> listPendingProjects() {
-      return new ShardView(store).listPendingProjects(PEER);
+      return site.listPendingProjects();
     }
 
     Reply answer(Effect effect) {
@@ -212,15 +191,13 @@ class ReplicatorTest {
         case Effect.SendChunk chunk -> storeChunk(chunk);
         case Effect.Deliver deliver -> applyDelivery(deliver);
         case Effect.StoreAcknowledgements acknowledgements -> {
-          assertThat(acknowledgements.rewind()).isFalse();
+          assertThat(acknowledgements.positions().values()).noneMatch(Acknowledge::getRewind);
           acknowledgements
               .positions()
-              .forEach((projectId, applied) ->
-                  commit(
+              .forEach((projectId, acknowledge) ->
+                  site.commit(
                       projectId,
-                      Command.newBuilder()
-                          .setAcknowledge(
-                              Acknowledge.newBuilder().setPeer(PEER).setApplied(applied))));
+                      Command.newBuilder().setAcknowledge(acknowledge.toBuilder().setPeer(PEER))));
           yield new Reply.Done();
         }
         case Effect.SendSnapshot(long projectId) -> {
@@ -239,12 +216,17 @@ class ReplicatorTest {
     }
 
     private LogView readLog(long projectId) {
-      return new ProjectView(store, "frankfurt", projectId).log();
+      return site.readLog(projectId);
     }
 
     @Override
     public boolean isReachedThroughPeer(String site) {
       return site.equals(PEER);
+    }
+
+    @Override
+    public boolean isPeerPrimary() {
+      return false;
     }
 
     @Override
@@ -266,7 +248,7 @@ class ReplicatorTest {
                   logged -> readLog(deliver.projectId()).getPayload(logged).getFilesList().stream())
               .filter(file -> storedBytes.getOrDefault(file, -1L) < file.getSize())
               .toList();
-      assertThat(missingFiles).isSubsetOf(deliver.filesInFlight());
+      assertThat(missingFiles).isSubsetOf(deliver.header().getFilesInFlightList());
       VersionVector applied =
           positions.getOrDefault(deliver.projectId(), VersionVector.getDefaultInstance());
       DeliveryResult.Builder result =
@@ -281,17 +263,6 @@ class ReplicatorTest {
         result.setApplied(applied).getRefusalBuilder().setCode(Code.STREAM_GAP);
       }
       return new Reply.Delivered(result.build());
-    }
-
-    private void commit(long projectId, Command.Builder command) {
-      WriteBuffer buffer = new WriteBuffer(store);
-      requireAccepted(
-          new ShardStateMachine("frankfurt", 1)
-              .apply(
-                  buffer,
-                  command.setProjectId(projectId).setFormatVersion(FormatVersion.CURRENT).build())
-              .result());
-      buffer.writeTo(store);
     }
   }
 }

@@ -6,8 +6,6 @@ import dev.legate.core.ReadSets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
@@ -16,17 +14,14 @@ import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Dependencies;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
-import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** The sites of one project, and the steps that the simulator and the model search share. */
 final class Installation {
@@ -160,25 +155,26 @@ final class Installation {
     for (RecordPart part : RecordParts.split(logged, PART_BYTES)) {
       submitDelivery(receiver, Command.newBuilder().setStoreRecordPart(part));
     }
-    return applyRecord(sender, receiver, logged);
-  }
 
-  /** Like {@link #deliverRecord}, for a record whose parts were sent. */
-  @CanIgnoreReturnValue
-  boolean applyRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
-    return submitDelivery(
-        receiver,
-        Command.newBuilder()
-            .setApplyRecord(
-                RecordParts.describeDelivery(logged, PART_BYTES)
-                    .setSender(sender.name())
-                    .setRecovering(receiver.isRecovering())));
+    return !submitDelivery(
+            receiver,
+            Command.newBuilder()
+                .setApplyRecord(
+                    RecordParts.describeDelivery(logged, PART_BYTES)
+                        .setSender(sender.name())
+                        .setRecovering(receiver.isRecovering())))
+        .records()
+        .isEmpty();
   }
 
   @CanIgnoreReturnValue
-  boolean submitDelivery(SimulatedSite receiver, Command.Builder command) {
-    return command.build().getSerializedSize() <= MAX_DELIVERY_COMMAND_BYTES
-        && !execute(receiver, command).records().isEmpty();
+  Outcome submitDelivery(SimulatedSite receiver, Command.Builder command) {
+    int byteCount = command.clone().clearObjects().build().getSerializedSize();
+    Violation.check(
+        command.hasApplyEarly() || byteCount <= MAX_DELIVERY_COMMAND_BYTES,
+        "P1: a delivery needs a command of %d bytes, which no log accepts",
+        byteCount);
+    return execute(receiver, command);
   }
 
   /** Delivers the first record that {@code receiver} lacks; returns whether it was applied. */
@@ -225,7 +221,12 @@ final class Installation {
     while (chunk == null || !chunk.getLast()) {
       chunk = ProjectSnapshots.readChunk(sender.view(), chunk, 4096);
       RefusedException.requireAccepted(
-          execute(receiver, Command.newBuilder().setInstallSnapshot(chunk)).result());
+          execute(
+                  receiver,
+                  Command.newBuilder()
+                      .setInstallSnapshot(
+                          chunk.toBuilder().setMayRespond(!receiver.isRecovering())))
+              .result());
     }
   }
 
@@ -239,64 +240,28 @@ final class Installation {
     return records;
   }
 
-  void acknowledge(SimulatedSite site, SimulatedSite peer, VersionVector applied, boolean rewind) {
+  void acknowledge(SimulatedSite site, SimulatedSite peer, Acknowledge position) {
     execute(
         site,
         Command.newBuilder()
             .setAcknowledge(
-                Acknowledge.newBuilder()
-                    .setPeer(peer.name())
-                    .setApplied(applied)
-                    .setRewind(rewind)
-                    .setRecovering(site.isRecovering())));
+                position.toBuilder().setPeer(peer.name()).setRecovering(site.isRecovering())));
   }
 
-  /** Destroys every disk of {@code site}, restores its backup and runs the handshakes. */
+  /** Stores at {@code site} all that {@code peer} has received. */
+  void acknowledge(SimulatedSite site, SimulatedSite peer) {
+    acknowledge(site, peer, Acknowledge.newBuilder().setApplied(peer.getReceived()).build());
+  }
+
+  /** Destroys every disk of {@code site}, and restores its backup. */
   void restoreBackup(SimulatedSite site) {
     site.restoreBackup();
+    // A peer that is restored too may have forgotten the site's incarnation.
+    if (listPeers(site).stream().anyMatch(SimulatedSite::isRecovering)) {
+      sites.forEach(SimulatedSite::declareRestoreCount);
+    }
     ledger.removeDestroyedRecords(sites);
     leaseLedger.removeDestroyedRows(sites);
-    for (SimulatedSite peer : listPeers(site)) {
-      acknowledge(peer, site, site.getApplied(), true);
-      acknowledge(site, peer, peer.getApplied(), true);
-    }
-  }
-
-  /** The primary's part of a restored replica's handshake. Returns whether it wrote a record. */
-  @CanIgnoreReturnValue
-  boolean grantNumbersIfRestored(SimulatedSite site) {
-    return site.isRecovering()
-        && !primary().isRecovering()
-        && planGrant(site)
-            .filter(reserve ->
-                !execute(primary(), Command.newBuilder().setReserveNumbers(reserve))
-                    .records()
-                    .isEmpty())
-            .isPresent();
-  }
-
-  private Optional<ReserveNumbers> planGrant(SimulatedSite replica) {
-    return NumberReservations.planRestore(
-        primary().view(), replica.name(), replica.getIncarnation());
-  }
-
-  /** Lets a restored site write again once it has every record that another site could hold. */
-  boolean finishRecoveryIfComplete(SimulatedSite site) {
-    boolean complete =
-        site.isRecovering()
-            && (site.equals(primary()) || (!primary().isRecovering() && planGrant(site).isEmpty()))
-            && listPeers(site).stream()
-                .allMatch(peer -> VersionVectors.covers(site.getApplied(), peer.getApplied()));
-    if (complete) {
-      site.finishRecovery();
-      execute(site, Command.newBuilder().setAdoptIncarnation(true));
-      Violation.check(
-          site.equals(primary())
-              || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(),
-          "%s recovered without review numbers",
-          site.name());
-    }
-    return complete;
   }
 
   /** Runs healthy links and the primary's reconciler until neither has work left. */
@@ -318,13 +283,12 @@ final class Installation {
     while (progressed) {
       progressed = false;
       for (SimulatedSite site : sites) {
-        progressed |= grantNumbersIfRestored(site);
-        progressed |= finishRecoveryIfComplete(site);
+        progressed |= SimulatedRecovery.runUntilBlocked(this, site);
         for (SimulatedSite peer : listPeers(site)) {
           while (deliverNextRecord(site, peer)) {
             progressed = true;
           }
-          acknowledge(site, peer, peer.getReceived(), false);
+          acknowledge(site, peer);
         }
       }
     }

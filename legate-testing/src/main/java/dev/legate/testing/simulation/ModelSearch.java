@@ -208,15 +208,10 @@ public final class ModelSearch {
             }));
     steps.add(
         new Step(
-            site + " is granted numbers in its handshake",
-            0,
-            (installation, _) -> installation.grantNumbersIfRestored(installation.getSite(site))));
-    steps.add(
-        new Step(
-            site + " ends its recovery",
+            site + " advances its recovery",
             0,
             (installation, _) ->
-                installation.finishRecoveryIfComplete(installation.getSite(site))));
+                SimulatedRecovery.runUntilBlocked(installation, installation.getSite(site))));
   }
 
   private void addLinkSteps(String sender, String receiver) {

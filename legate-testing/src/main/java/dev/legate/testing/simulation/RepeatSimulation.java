@@ -133,8 +133,7 @@ public final class RepeatSimulation {
     } else {
       while (installation.deliverNextRecord(route.sender(), route.receiver())
           && random.nextInt(4) > 0) {}
-      installation.acknowledge(
-          route.sender(), route.receiver(), route.receiver().getReceived(), false);
+      installation.acknowledge(route.sender(), route.receiver());
     }
   }
 

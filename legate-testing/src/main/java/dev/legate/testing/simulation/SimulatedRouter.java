@@ -56,13 +56,13 @@ final class SimulatedRouter implements Routing.Environment {
 
   private final Context context;
   private final SimulatedSite site;
-  private final int incarnation;
+  private final int restoreCount;
   private boolean stopped;
 
   SimulatedRouter(Context context, SimulatedSite site) {
     this.context = context;
     this.site = site;
-    this.incarnation = site.getIncarnation();
+    this.restoreCount = site.restoreCount();
   }
 
   @Override
@@ -95,7 +95,7 @@ final class SimulatedRouter implements Routing.Environment {
 
   /** Runs a routing from {@code step} on. An unknown outcome never reaches {@code onAnswer}. */
   void runFrom(RoutingStep step, Command command, Consumer<CommandResult> onAnswer) {
-    if (stopped || site.getIncarnation() != incarnation) {
+    if (stopped || site.restoreCount() != restoreCount) {
       return;
     }
     switch (step) {

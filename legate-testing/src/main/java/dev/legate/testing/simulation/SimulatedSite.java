@@ -12,20 +12,36 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** One site as the protocol sees it: the real state machine over an in-memory store. */
 final class SimulatedSite {
+  enum RecoveryState {
+    NONE,
+    RESTORED,
+    /** The new incarnation is stored. */
+    ADOPTED
+  }
+
   static final long PROJECT_ID = 1;
 
   private final String name;
   private final ShardStateMachine stateMachine;
   private MemoryStore store = new MemoryStore();
   private MemoryStore backup = new MemoryStore();
-  private int incarnation;
-  private boolean recovering;
+
+  /** By site name, the highest that this site knows of. */
+  private Map<String, Integer> incarnations = Map.of();
+
+  private Map<String, Integer> backupIncarnations = Map.of();
+  private RecoveryState recoveryState = RecoveryState.NONE;
+  private int restoreCount;
+  private int highestUsedIncarnation;
   private int traceHash;
 
   /** The store is also referenced by a copy or a backup, and must be copied before a write. */
@@ -40,8 +56,11 @@ final class SimulatedSite {
     SimulatedSite copy = new SimulatedSite(name);
     copy.store = store;
     copy.backup = backup;
-    copy.incarnation = incarnation;
-    copy.recovering = recovering;
+    copy.incarnations = incarnations;
+    copy.backupIncarnations = backupIncarnations;
+    copy.recoveryState = recoveryState;
+    copy.restoreCount = restoreCount;
+    copy.highestUsedIncarnation = highestUsedIncarnation;
     copy.storeShared = true;
     storeShared = true;
     return copy;
@@ -67,12 +86,31 @@ final class SimulatedSite {
     return traceHash;
   }
 
-  int getIncarnation() {
-    return incarnation;
+  int restoreCount() {
+    return restoreCount;
+  }
+
+  int getIncarnation(SimulatedSite site) {
+    return Math.max(
+        incarnations.getOrDefault(site.name, 0),
+        view().findSite(site.name).map(SiteState::getIncarnation).orElse(0));
+  }
+
+  void raiseIncarnation(SimulatedSite site, int incarnation) {
+    incarnations = new TreeMap<>(incarnations);
+    incarnations.merge(site.name, incarnation, Math::max);
+  }
+
+  RecoveryState getRecoveryState() {
+    return recoveryState;
+  }
+
+  void setRecoveryState(RecoveryState state) {
+    recoveryState = state;
   }
 
   boolean isRecovering() {
-    return recovering;
+    return recoveryState != RecoveryState.NONE;
   }
 
   Outcome apply(Command.Builder command) {
@@ -98,24 +136,30 @@ final class SimulatedSite {
         command
             .setProjectId(PROJECT_ID)
             .setFormatVersion(FormatVersion.CURRENT)
-            .setIncarnation(incarnation)
+            .setIncarnation(getIncarnation(this))
             .build());
   }
 
   void createBackup() {
     backup = store;
+    backupIncarnations = incarnations;
     storeShared = true;
+  }
+
+  /** What {@code legate site recover --restores-since-backup} does. */
+  void declareRestoreCount() {
+    if (recoveryState == RecoveryState.RESTORED) {
+      raiseIncarnation(this, highestUsedIncarnation);
+    }
   }
 
   void restoreBackup() {
+    highestUsedIncarnation = Math.max(highestUsedIncarnation, getIncarnation(this));
     store = backup;
     storeShared = true;
-    recovering = true;
-    incarnation++;
-  }
-
-  void finishRecovery() {
-    recovering = false;
+    incarnations = backupIncarnations;
+    recoveryState = RecoveryState.RESTORED;
+    restoreCount++;
   }
 
   /** Hashes the tables that all sites must agree on. */
@@ -134,7 +178,7 @@ final class SimulatedSite {
 
   /** Adds all that decides this site's future: its state is a function of its log's order. */
   void addFingerprint(Hasher hasher) {
-    hasher.putInt(incarnation).putBoolean(recovering);
+    hasher.putUnencodedChars(incarnations + recoveryState.name());
     view()
         .log()
         .scan(

@@ -2,12 +2,13 @@ package dev.legate.testing.simulation;
 
 import com.google.common.collect.Maps;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RecordPart;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.RecordParts;
-import dev.legate.core.stream.VersionVectors;
-import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.link.AdaptiveWindow;
 import dev.legate.federation.stream.Effect;
+import dev.legate.federation.stream.Receiver;
+import dev.legate.federation.stream.ReceiverEffect;
 import dev.legate.federation.stream.Replicator;
 import dev.legate.federation.stream.Reply;
 import dev.legate.federation.stream.Request;
@@ -16,23 +17,29 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Drives the real {@link Replicator} of one direction of a link. A crash discards this object. */
 final class SimulatedStream implements Replicator.Environment {
   /** Makes the replicator's longest retry delay a few dozen steps. */
-  private static final int MILLIS_PER_STEP = 200;
+  static final int MILLIS_PER_STEP = 200;
 
   private static final int TIMEOUT_STEP_COUNT = 40;
 
   private final Installation installation;
   private final SimulatedSite sender;
   private final SimulatedSite receiver;
+  private final Supplier<Receiver> nodes;
   private final Replicator replicator;
   private final Map<Request, Long> deadlinesByRequest = new LinkedHashMap<>();
   private long announcedPosition;
 
-  SimulatedStream(Installation installation, SimulatedNetwork.Route route) {
+  /** {@code nodes} chooses the node of the receiving site that takes each request. */
+  SimulatedStream(
+      Installation installation, SimulatedNetwork.Route route, Supplier<Receiver> nodes) {
+    this.nodes = nodes;
     this.installation = installation;
     this.sender = route.sender();
     this.receiver = route.receiver();
@@ -40,11 +47,9 @@ final class SimulatedStream implements Replicator.Environment {
     this.replicator =
         new Replicator(
             new Replicator.Settings(
-                receiver.name(),
-                Installation.PART_BYTES,
-                /* minWindowBytes= */ 256 << 10,
-                Duration.ofMillis(250)),
+                receiver.name(), Installation.PART_BYTES, Duration.ofMillis(250)),
             this,
+            new AdaptiveWindow(/* minBytes= */ 64 << 10, List.of()),
             new StreamProgress(Duration.ofMinutes(1)));
   }
 
@@ -53,14 +58,15 @@ final class SimulatedStream implements Replicator.Environment {
     var route = new SimulatedNetwork.Route(sender, receiver);
     for (Request request : pollRequests(step)) {
       if (request.effect() instanceof Effect.StoreAcknowledgements) {
-        complete(request, runEffect(request.effect()));
+        runEffect(request.effect(), reply -> complete(request, reply));
       } else {
         network.sendDatagram(
             route,
-            () -> {
-              Reply reply = runEffect(request.effect());
-              network.sendDatagram(route.reverse(), () -> complete(request, reply));
-            });
+            () ->
+                runEffect(
+                    request.effect(),
+                    reply ->
+                        network.sendDatagram(route.reverse(), () -> complete(request, reply))));
       }
     }
   }
@@ -68,7 +74,7 @@ final class SimulatedStream implements Replicator.Environment {
   /** Like {@link #runStep} on a link without faults. Returns whether the stream has work left. */
   boolean runHealthyStep(long step) {
     List<Request> requests = pollRequests(step);
-    requests.forEach(request -> complete(request, runEffect(request.effect())));
+    requests.forEach(request -> runEffect(request.effect(), reply -> complete(request, reply)));
     return !requests.isEmpty()
         || sender.view().log().getOutbox(receiver.name()).getPendingRecords() > 0;
   }
@@ -85,6 +91,11 @@ final class SimulatedStream implements Replicator.Environment {
   @Override
   public boolean isReachedThroughPeer(String site) {
     return site.equals(receiver.name());
+  }
+
+  @Override
+  public boolean isPeerPrimary() {
+    return receiver.equals(installation.primary());
   }
 
   @Override
@@ -112,43 +123,43 @@ final class SimulatedStream implements Replicator.Environment {
     }
   }
 
-  private Reply runEffect(Effect effect) {
+  /** A request that fails at the receiver gets no reply, and times out. */
+  private void runEffect(Effect effect, Consumer<Reply> completion) {
+    var _ = startEffect(effect).thenAccept(completion);
+  }
+
+  private CompletableFuture<Reply> startEffect(Effect effect) {
     return switch (effect) {
-      case Effect.Deliver deliver -> {
-        deliver
-            .batch()
-            .records()
-            .forEach(logged -> installation.applyRecord(sender, receiver, logged));
-        yield createResult(
-            VersionVectors.covers(
-                receiver.getReceived(), deliver.batch().records().getLast().record()));
-      }
-      case Effect.SendPart send -> {
-        installation.submitDelivery(receiver, Command.newBuilder().setStoreRecordPart(send.part()));
-        yield new Reply.Stored(RecordParts.findNextMissingIndex(receiver.view(), send.part()));
-      }
+      case Effect.Deliver deliver ->
+          nodes
+              .get()
+              .receiveDelivery(
+                  sender.name(),
+                  SimulatedSite.PROJECT_ID,
+                  deliver.readMessage(sender.view().log(), Installation.PART_BYTES))
+              .thenApply(Reply.Delivered::new);
+      case Effect.SendPart(long projectId, RecordPart part) ->
+          nodes
+              .get()
+              .receiveCommand(
+                  Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part).build(),
+                  /* backlog= */ true)
+              .thenApply(
+                  _ -> new Reply.Stored(RecordParts.findNextMissingIndex(receiver.view(), part)));
       case Effect.SendSnapshot _ -> {
         installation.deliverNextRecord(sender, receiver);
-        yield createResult(/* accepted= */ true);
+        yield CompletableFuture.completedFuture(
+            new Reply.Delivered(ReceiverEffect.ReadPosition.describePosition(receiver.view())));
       }
       case Effect.StoreAcknowledgements store -> {
         store
             .positions()
             .values()
-            .forEach(
-                applied -> installation.acknowledge(sender, receiver, applied, store.rewind()));
-        yield new Reply.Done();
+            .forEach(position -> installation.acknowledge(sender, receiver, position));
+        yield CompletableFuture.completedFuture(new Reply.Done());
       }
       case Effect.SendChunk _, Effect.BuildClosure _ ->
           throw new IllegalStateException("The workload has no objects: effect=" + effect);
     };
-  }
-
-  private Reply createResult(boolean accepted) {
-    DeliveryResult.Builder result = DeliveryResult.newBuilder().setApplied(receiver.getReceived());
-    if (!accepted) {
-      result.getRefusalBuilder().setCode(Code.STREAM_GAP);
-    }
-    return new Reply.Delivered(result.build());
   }
 }

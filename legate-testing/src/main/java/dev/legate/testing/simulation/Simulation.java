@@ -1,17 +1,21 @@
 package dev.legate.testing.simulation;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.request.RepeatableIds;
+import dev.legate.federation.stream.Receiver;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * One seeded run of the real state machine at two or three sites under network faults, crashes and
@@ -34,6 +38,7 @@ public final class Simulation {
 
   private static final int RETENTION_MILLIS = 400;
   private static final int MAX_RESTORE_COUNT = 8;
+  private static final int NODES_PER_SITE = 2;
 
   private final Random random;
   private final Disaster disaster;
@@ -47,6 +52,9 @@ public final class Simulation {
   // What a site keeps only in memory, and so loses in a crash.
   private final List<SimulatedRequest> requests = new ArrayList<>();
   private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
+
+  private final Map<SimulatedSite, List<SimulatedReceiver>> receivers = new LinkedHashMap<>();
+  private final Map<SimulatedSite, SimulatedRecovery> recoveries = new HashMap<>();
 
   private long timeMillis;
   private int restoreCount;
@@ -100,6 +108,8 @@ public final class Simulation {
       }
       long recordCount = installation.recordCount();
       runStep();
+      receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
+      installation.sites().forEach(this::advanceRecovery);
       advanceDelegation();
       if (installation.recordCount() != recordCount) {
         Promises.checkSafety(installation, Workload.REF_NAMES);
@@ -157,10 +167,16 @@ public final class Simulation {
     }
   }
 
+  private void advanceRecovery(SimulatedSite site) {
+    if (site.isRecovering() && random.nextBoolean()) {
+      recoveries
+          .computeIfAbsent(site, _ -> new SimulatedRecovery(installation, site))
+          .runEffect(route -> !network.isCut(route) && random.nextInt(32) > 0);
+    }
+  }
+
   private void startCommand(SimulatedSite site, boolean fromUser) {
-    installation.grantNumbersIfRestored(site);
-    if ((site.isRecovering() && !installation.finishRecoveryIfComplete(site))
-        || !site.view().exists()) {
+    if (site.isRecovering() || !site.view().exists()) {
       return;
     }
     if (!fromUser) {
@@ -189,7 +205,20 @@ public final class Simulation {
   }
 
   private SimulatedStream getStream(SimulatedNetwork.Route route) {
-    return streams.computeIfAbsent(route, _ -> new SimulatedStream(installation, route));
+    return streams.computeIfAbsent(
+        route, _ -> new SimulatedStream(installation, route, () -> chooseNode(route.receiver())));
+  }
+
+  private Receiver chooseNode(SimulatedSite site) {
+    return workload
+        .choose(
+            receivers.computeIfAbsent(
+                site,
+                _ ->
+                    Stream.generate(() -> new SimulatedReceiver(installation, site))
+                        .limit(NODES_PER_SITE)
+                        .toList()))
+        .receiver();
   }
 
   /** Requires the replicators to finish by themselves, from whatever state the faults left. */
@@ -201,11 +230,13 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-        installation.grantNumbersIfRestored(site);
-        active |= installation.finishRecoveryIfComplete(site);
+        active |= SimulatedRecovery.runUntilBlocked(installation, site);
         for (SimulatedSite peer : installation.listPeers(site)) {
           active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
         }
+      }
+      for (SimulatedReceiver node : Iterables.concat(receivers.values())) {
+        node.runHealthyStep(step);
       }
       active |= installation.recordCount() > recordCount;
     }
@@ -236,6 +267,8 @@ public final class Simulation {
   private void crash(SimulatedSite site) {
     requests.removeIf(request -> request.entrySite().equals(site));
     streams.keySet().removeIf(route -> route.sender().equals(site));
+    receivers.remove(site);
+    recoveries.remove(site);
   }
 
   private void advanceDisaster(SimulatedSite site) {
@@ -272,9 +305,7 @@ public final class Simulation {
           .listPeers(site)
           .forEach(peer -> getStream(new SimulatedNetwork.Route(peer, site)).recordDisconnection());
       installation.restoreBackup(site);
-      if (timeMillis % 2 == 0) {
-        installation.grantNumbersIfRestored(site);
-      }
+
     } else if (!site.isRecovering()) {
       site.createBackup();
     }

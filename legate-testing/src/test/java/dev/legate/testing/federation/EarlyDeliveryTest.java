@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.awaitility.Awaitility;
@@ -63,6 +64,8 @@ class EarlyDeliveryTest {
                         .at("/peers/0/connected")
                         .asBoolean()));
 
+    checkNewPushesBecomeFinalUnlessTheyNeedBacklog(bangalore, frankfurt);
+
     bangalore.run("switch", "--detach", "origin/main");
     String forwardedId = bangalore.commitFile("fix.txt", "Fix", "Fix");
     bangalore.run("push", "origin", "HEAD:frankfurt/shared");
@@ -114,6 +117,30 @@ class EarlyDeliveryTest {
                     ids -> ids.contains(lastId)))
         .hasSize(3)
         .endsWith(forwardedId, lastId);
+  }
+
+  private void checkNewPushesBecomeFinalUnlessTheyNeedBacklog(
+      StockGit bangalore, StockGit frankfurt) {
+    bangalore.run("push", "origin", "origin/bangalore/large:refs/heads/bangalore/copy");
+    bangalore.run("switch", "--detach", "origin/main");
+    for (String content : List.of("first", "second")) {
+      String expectedId = bangalore.commitFile("live.txt", content, "Edit");
+      bangalore.run("push", "origin", "HEAD:refs/heads/bangalore/live");
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> isFinal("bangalore/live"));
+      assertThat(frankfurt.listRemoteRefs("origin"))
+          .containsEntry("refs/heads/bangalore/live", expectedId)
+          .doesNotContainKey("refs/heads/bangalore/copy");
+    }
+    assertThat(isFinal("bangalore/copy")).isFalse();
+  }
+
+  private boolean isFinal(String branch) {
+    return !cluster
+        .replica()
+        .api(asha)
+        .get(project.legateApiPath("/ref-history?ref=refs/heads/" + branch))
+        .findValuesAsText("final")
+        .contains("false");
   }
 
   private static void pushLargeFile(StockGit git, String branch) {

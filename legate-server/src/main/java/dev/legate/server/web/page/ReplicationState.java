@@ -1,10 +1,10 @@
 package dev.legate.server.web.page;
 
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
-import dev.legate.core.proto.VersionVector;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
@@ -19,18 +19,24 @@ public record ReplicationState(SiteLog cluster, PageRenderer pages) {
         AccessRule.AUTHENTICATED,
         request -> pages.render(request, "layout/linkState", Map.of()));
     routes.get(
-        "/{owner}/{repo}/final-sequence",
+        "/{owner}/{repo}/final-sequences",
         AccessRule.project(Permission.READ),
-        this::getFinalSequence);
+        this::listFinalSequences);
   }
 
-  /** Only this site's own records can be pending, and they become final in order. */
-  private void getFinalSequence(RequestContext request) {
+  /**
+   * Selects among the comma-separated sequence numbers of this site's records in the parameter
+   * {@code of}.
+   */
+  private void listFinalSequences(RequestContext request) {
     try (ProjectHandle project = cluster.readStale(request.access().projectId())) {
       ProjectView view = project.view();
-      VersionVector acknowledged =
-          view.log().getOutbox(view.state().getPrimary()).getAcknowledged();
-      request.respond(VersionVectors.getSequence(acknowledged, view.site()));
+      request.respond(
+          Splitter.on(',')
+              .splitToStream(request.queryParam("of").orElse(""))
+              .map(Longs::tryParse)
+              .filter(sequence -> sequence != null && view.isFinal(view.site(), sequence))
+              .toList());
     }
   }
 }

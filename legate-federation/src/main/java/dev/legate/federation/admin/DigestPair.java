@@ -1,0 +1,21 @@
+package dev.legate.federation.admin;
+
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.proto.ProjectDigest;
+import java.util.Optional;
+
+/** One project as a peer had it, and as this site had it afterwards. */
+public record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<String> remoteStall) {
+  long getProjectId() {
+    return local.getProjectId();
+  }
+
+  /** Returns whether this site lacks records that it had acknowledged to the peer. */
+  boolean hasLostRecords() {
+    return !VersionVectors.covers(local.getApplied(), remote.getAcknowledged());
+  }
+
+  String getStreamFault() {
+    return local.getStreamFault().isEmpty() ? remote.getStreamFault() : local.getStreamFault();
+  }
+}

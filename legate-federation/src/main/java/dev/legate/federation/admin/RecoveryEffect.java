@@ -1,0 +1,36 @@
+package dev.legate.federation.admin;
+
+import dev.legate.core.proto.Command;
+import dev.legate.federation.proto.DigestRequest;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * I/O that a {@link Recovery} asks of its driver, which passes any answer to {@code completion}.
+ */
+public sealed interface RecoveryEffect {
+  /** The peer stores the incarnation if it is the highest of this site, and answers the highest. */
+  record AnnounceIncarnation(String peer, int incarnation, IntConsumer completion)
+      implements RecoveryEffect {}
+
+  /** Commits this site's new incarnation, so that a repeated recovery takes no other. */
+  record StoreIncarnation(int incarnation) implements RecoveryEffect {}
+
+  /** Runs the {@link Handshake} at the peer with {@code options}, and then at this site. */
+  record ExchangeDigests(
+      String peer,
+      List<Long> projectIds,
+      DigestRequest options,
+      Consumer<List<DigestPair>> completion)
+      implements RecoveryEffect {}
+
+  /** Commits {@code command} in each project. A lasting refusal is no failure. */
+  record Commit(List<Long> projectIds, Command command) implements RecoveryEffect {}
+
+  /** Leaves the streams time to deliver. */
+  record Pause() implements RecoveryEffect {}
+
+  /** Ends the recovery. Without {@code writable}, the site has used up its incarnations. */
+  record Finish(boolean writable) implements RecoveryEffect {}
+}
