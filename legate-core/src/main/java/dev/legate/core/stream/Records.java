@@ -36,8 +36,11 @@ public final class Records {
    */
   public static List<String> listTipIds(ProjectRecord record) {
     return streamChanges(record)
-        .flatMap(
-            change -> Stream.of(change.getRef().getNewId(), change.getReview().getMergePreviewId()))
+        .flatMap(change ->
+            Stream.of(
+                change.getRef().getNewId(),
+                change.getReview().getUpdate().getReview().getCurrentRevision().getHeadId(),
+                change.getReview().getMergePreviewId()))
         .filter(id -> !id.isEmpty())
         .distinct()
         .toList();

@@ -73,6 +73,16 @@ class PayloadReleaseTest extends TwoSiteFixture {
                 .build());
   }
 
+  @Test
+  void referenceNamesTheCommitOfAnUploadWithoutABranch() {
+    Command.Builder upload = bangalore.buildUpload();
+    bangalore.accept(upload.setObjects(CONTENT));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(getPayload(bangalore).getRequiredIdsList())
+        .containsExactly(ByteString.fromHex(upload.getPush().getUpdates(0).getNewId()));
+  }
+
   private void pushAndDeliver() {
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2).setObjects(CONTENT));
     frankfurt.accept(bangalore.buildDeliveries(frankfurt).getFirst().setObjects(CONTENT));
