@@ -90,4 +90,10 @@ These counts come from the code, for stock Git over HTTP. They leave out the bat
 | Read barriers | 4 | 1, for the advertisement. A node that lags behind its own commit takes one more at each site. |
 
 The first commit makes the attempt durable before it is sent (P6), the second is the write (P1), and the third lets the user read it (P4).
-Two loops remain: `Routing` follows the owner, and `OutgoingCall` resends one call.
+None can go. Without the first, a copy of the push could be refused in a cut while the original applies at the owner. A client that
+never repeats could replace it with a read barrier, which saves one sync but no round trip inside the site, so there is no such path.
+
+`RoutingLoop` is the only loop that repeats a forward. `OutgoingCall` sends once and reports `NOT_EXECUTED` or `REPLY_LOST`, and `Routing`
+decides. While `OutgoingCall` had its own loop, any refusal after a lost reply was an unknown outcome, because only `Routing` can cancel an
+attempt. Three other repetitions remain, none of which resends a forward: `PushOperation` splits a push with several owners,
+`DelegationGuard` waits for a moving prefix, and the Raft client follows a new leader.

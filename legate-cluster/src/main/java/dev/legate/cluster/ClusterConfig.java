@@ -14,7 +14,7 @@ import java.time.Duration;
  *     the longest time for which a credential revoked at this site can still work
  * @param maxQueuedBytes commands waiting on one node for one shard, beyond which writes are refused
  * @param raftLogRetentionBytes log that each shard keeps for replicas that fall behind
- * @param payloadRetention how long a delivered record keeps its objects pinned and its request ID
+ * @param payloadRetention how long a delivered record keeps its request ID and can be sent again
  * @param recordRetention how long a delivered record stays in its project's log
  * @param exclusionDelay silence of a member after which the others can restart without it
  * @param rebuildDelay silence of a node after which its replicas are rebuilt on spare nodes

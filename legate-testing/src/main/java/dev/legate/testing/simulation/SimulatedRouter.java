@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestTable;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Performs the actions of the real {@link Routing} at one site, over the simulated network. */
 final class SimulatedRouter implements Routing.Environment {
@@ -58,6 +60,8 @@ final class SimulatedRouter implements Routing.Environment {
   private final SimulatedSite site;
   private final int restoreCount;
   private boolean stopped;
+  private int sendCount;
+  private @Nullable Consumer<CommandResult> unansweredSend;
 
   SimulatedRouter(Context context, SimulatedSite site) {
     this.context = context;
@@ -91,6 +95,23 @@ final class SimulatedRouter implements Routing.Environment {
   /** Gives up, as after a timeout. Messages in flight may still arrive. */
   void stop() {
     stopped = true;
+  }
+
+  /**
+   * Breaks the connection of the first send, which may still run. Returns false if it has ended.
+   */
+  boolean loseReply() {
+    if (sendCount != 1 || unansweredSend == null) {
+      return false;
+    }
+    answerSend(
+        CommandResult.newBuilder()
+            .setRefusal(
+                Refusal.newBuilder()
+                    .setCode(Refusal.Code.UNAVAILABLE)
+                    .setDetail(Refusal.Detail.REPLY_LOST))
+            .build());
+    return true;
   }
 
   /** Runs a routing from {@code step} on. An unknown outcome never reaches {@code onAnswer}. */
@@ -132,7 +153,17 @@ final class SimulatedRouter implements Routing.Environment {
         if (!command.hasForwarding()) {
           forwarded.setForwarding(Commands.createForwarding(site.name(), context.handoffMode));
         }
-        callSite(send.attempt().getCallee(), forwarded.build(), Routing::executeCommand, next);
+        int sendIndex = ++sendCount;
+        unansweredSend = next;
+        callSite(
+            send.attempt().getCallee(),
+            forwarded.build(),
+            Routing::executeCommand,
+            reply -> {
+              if (sendIndex == sendCount) {
+                answerSend(reply);
+              }
+            });
       }
       case RoutingStep.Cancel cancel ->
           callSite(
@@ -143,6 +174,14 @@ final class SimulatedRouter implements Routing.Environment {
                   .build(),
               routing -> routing.closeRequest("canceled"),
               next);
+    }
+  }
+
+  private void answerSend(CommandResult reply) {
+    Consumer<CommandResult> next = unansweredSend;
+    unansweredSend = null;
+    if (next != null) {
+      next.accept(reply);
     }
   }
 
