@@ -1,5 +1,8 @@
 package dev.legate.testing.benchmark;
 
+import java.util.Optional;
+import dev.legate.testing.benchmark.workload.IdleHistories;
+import java.nio.file.Files;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -42,9 +45,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   private static final int MONOREPO_FILE_COUNT = 1000;
   private static final int SHARED_PROJECT_COUNT = 10;
   private static final int COLLABORATOR_COUNT = 20;
+  private static final int REVIEW_COUNT = 100;
   private static final int CREATOR_COUNT = 512;
   private static final int UPLOADER_COUNT = 48;
-  private static final int MAX_UPLOAD_BYTES = 32 << 20;
   private static final int PROJECTS_PER_REPORT = 20_000;
 
   /** How clients reach a site. */
@@ -89,6 +92,16 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
           "Measures latency at this many pushes a second, with five fetches each. The primary gets the same load.")
   private int rate;
 
+  @Option(names = "--comment-rate", description = "Comments a second at each site, with --rate.")
+  private int commentRate;
+
+  @Option(
+      names = "--repeat-while",
+      paramLabel = "FILE",
+      description =
+          "Finally repeats the load while this file exists, for faults and changes of nodes. Each round reads the cluster file again, and scales --clients with its nodes.")
+  private Optional<Path> repeatFile = Optional.empty();
+
   @Option(names = "--rounds", description = "Repetitions of each measurement.")
   private int roundCount = 3;
 
@@ -102,10 +115,11 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   private Duration warmUpTime = Duration.ZERO;
 
   private final Map<String, List<TestUser>> collaboratorsByPath = new HashMap<>();
+  private final Map<Dataset, List<Latencies.Operation>> commentersByDataset = new HashMap<>();
 
   @Override
   public Integer call() {
-    ClusterClient cluster = new ClusterClient(ClusterDescriptor.read(descriptorFile));
+    ClusterClient cluster = readCluster();
     cluster.nodes().forEach(cluster::awaitReady);
     checkState(
         Polling.waitUntil(
@@ -121,7 +135,8 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       addIdleProjects(cluster, users);
       measureRounds(cluster, datasets, primary);
     }
-    cluster.awaitConvergence();
+    repeatLoad(cluster, datasets, primary);
+    awaitDrain(cluster);
     for (Dataset dataset : datasets.values()) {
       cluster
           .sites()
@@ -129,6 +144,10 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     }
     System.out.println("Every site has every acknowledged push");
     return 0;
+  }
+
+  private ClusterClient readCluster() {
+    return new ClusterClient(ClusterDescriptor.read(descriptorFile));
   }
 
   private Dataset createDataset(ClusterClient cluster, List<TestUser> users) {
@@ -163,9 +182,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
           cluster,
           routing + " warm-up",
           () -> {
-            drawUniformly(dataset).pushCommit(0);
+            drawByPopularity(dataset).pushCommit(0);
             if (rate > 0) {
-              drawUniformly(dataset).fetchCommit();
+              drawByPopularity(dataset).fetchCommit();
             }
           });
     }
@@ -175,33 +194,46 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
       ClusterClient cluster, Map<Routing, Dataset> datasets, Dataset primary) {
     if (rate > 0) {
       // The preceding load was far above this rate, and so is the repacking that it left.
+      awaitDrain(cluster);
       LegateServer.awaitMaintenance(cluster);
     }
     for (int round = 0; round < roundCount; round++) {
       datasets.forEach((routing, dataset) -> {
-        if (rate > 0) {
-          measureLatency(cluster, routing, dataset, primary);
-        } else {
+        if (rate == 0) {
           measureThroughput(
               cluster, routing + " uniform", () -> drawUniformly(dataset).pushCommit(0));
-          measureThroughput(
-              cluster, routing + " Zipf", () -> drawByPopularity(dataset).pushCommit(0));
+          awaitDrain(cluster);
         }
+        measureZipfLoad(cluster, routing, dataset, primary);
+        awaitDrain(cluster);
       });
     }
   }
 
-  private void measureLatency(
+  private void repeatLoad(ClusterClient initial, Map<Routing, Dataset> datasets, Dataset primary) {
+    int initialClientCount = clientCount;
+    while (repeatFile.filter(Files::exists).isPresent()) {
+      ClusterClient cluster = readCluster();
+      clientCount = initialClientCount * cluster.nodes().size() / initial.nodes().size();
+      datasets.forEach((routing, dataset) -> measureZipfLoad(cluster, routing, dataset, primary));
+    }
+  }
+
+  private void measureZipfLoad(
       ClusterClient cluster, Routing routing, Dataset dataset, Dataset primary) {
+    if (rate == 0) {
+      measureThroughput(cluster, routing + " Zipf", () -> drawByPopularity(dataset).pushCommit(0));
+      return;
+    }
     reportRun(
         cluster,
         routing + " pushes",
         () -> {
-          Map<String, CompletableFuture<Latencies>> loads = new TreeMap<>();
-          loads.put(routing + " fetches", startFetches(dataset));
+          Map<String, CompletableFuture<Latencies>> loads =
+              new TreeMap<>(startOtherLoads(routing.name(), dataset));
           if (cluster.sites().size() > 1) {
+            loads.putAll(startOtherLoads("Primary", primary));
             loads.put("Primary pushes", startPushes(primary));
-            loads.put("Primary fetches", startFetches(primary));
           }
           Latencies pushes = startPushes(dataset).join();
           loads.forEach((name, load) -> System.out.printf("%s: %s%n", name, load.join()));
@@ -210,11 +242,25 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
   }
 
   private CompletableFuture<Latencies> startPushes(Dataset dataset) {
-    return OpenLoop.start(rate, duration, () -> drawByPopularity(dataset).pushCommit(0));
+    return OpenLoop.start(
+        rate, duration, () -> drawByPopularity(dataset).pushCommit(Dataset.drawBinaryBytes()));
   }
 
-  private CompletableFuture<Latencies> startFetches(Dataset dataset) {
-    return OpenLoop.start(5.0 * rate, duration, () -> drawByPopularity(dataset).fetchCommit());
+  private Map<String, CompletableFuture<Latencies>> startOtherLoads(String name, Dataset dataset) {
+    Map<String, CompletableFuture<Latencies>> loads = new HashMap<>();
+    if (commentRate > 0) {
+      List<Latencies.Operation> commenters =
+          commentersByDataset.computeIfAbsent(
+              dataset,
+              _ -> Parallel.map(REVIEW_COUNT, index -> dataset.createCommenter(index, name)));
+      Latencies.Operation comment =
+          () -> commenters.get(ThreadLocalRandom.current().nextInt(REVIEW_COUNT)).run();
+      loads.put(name + " comments", OpenLoop.start(commentRate, duration, comment));
+    }
+    loads.put(
+        name + " fetches",
+        OpenLoop.start(5.0 * rate, duration, () -> drawByPopularity(dataset).fetchCommit()));
+    return loads;
   }
 
   private void measureThroughput(
@@ -233,9 +279,9 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     Latencies.Operation addProject =
         () -> {
           int index = nextIndex.getAndIncrement();
-          pushHistory(
+          IdleHistories.pushHistory(
               createProject(cluster, users.get(index % USER_COUNT), "idle-" + index),
-              getIdleProjectBytes(index));
+              IdleHistories.computeSize(index, idleProjectCount, idleBytes));
         };
     while (nextIndex.get() < idleProjectCount) {
       AtomicInteger remainingCount =
@@ -252,7 +298,6 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     }
   }
 
-  /** Also reports the time that replication needs afterwards, which no later run pays for. */
   private static void reportRun(ClusterClient cluster, String name, Supplier<Latencies> run) {
     List<SiteUsage> usages =
         cluster.sites().stream().map(site -> new SiteUsage(site, cluster.admin())).toList();
@@ -262,10 +307,14 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     long successCount = latencies.getCount() - latencies.getFailureCount();
     System.out.printf("%s: %d/s, %s%n", name, successCount * 1000 / elapsedMillis, latencies);
     usages.forEach(usage -> System.out.println("  " + usage.formatSummary(successCount)));
+  }
+
+  /** Reports the time that replication needs after a run, which no later run pays for. */
+  private static void awaitDrain(ClusterClient cluster) {
     if (cluster.sites().size() > 1) {
-      cluster.awaitConvergence();
-      System.out.printf(
-          "  converged %d ms later%n", stopwatch.elapsed().toMillis() - elapsedMillis);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      cluster.awaitConvergence(Duration.ofHours(1));
+      System.out.printf("  converged %d ms later%n", stopwatch.elapsed().toMillis());
     }
   }
 
@@ -293,31 +342,6 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
 
   private SyntheticProject drawUniformly(Dataset dataset) {
     return dataset.getProject(ThreadLocalRandom.current().nextInt(projectCount));
-  }
-
-  private long getIdleProjectBytes(int index) {
-    double share =
-        Math.pow((index + 1.0) / idleProjectCount, 0.4)
-            - Math.pow((double) index / idleProjectCount, 0.4);
-    return Math.max(36, Math.round(idleBytes * share));
-  }
-
-  private static void pushHistory(Remote remote, long byteCount) throws IOException {
-    SyntheticCommit tip = null;
-    for (long remaining = byteCount; remaining > 0; remaining -= MAX_UPLOAD_BYTES) {
-      byte[] content = new byte[(int) Math.min(remaining, MAX_UPLOAD_BYTES)];
-      ThreadLocalRandom.current().nextBytes(content);
-      PackBuilder pack = new PackBuilder();
-      ObjectId oldId = tip == null ? ObjectId.zeroId() : tip.id();
-      tip =
-          tip == null
-              ? SyntheticCommit.createRoot(pack, "data", content, "Add data")
-              : tip.createChild(pack, "data", content, "Update data");
-      remote
-          .createClient()
-          .push(new RefCommand("refs/heads/main", oldId, tip.id()), pack.build())
-          .requireAcknowledged();
-    }
   }
 
   private static Remote createProject(ClusterClient cluster, TestUser owner, String name) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark;
 
+import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -37,18 +38,23 @@ public final class SiteUsage {
   }
 
   private double sumIncreases(List<Map<String, Double>> metrics, String name) {
-    return sumValues(metrics, name) - sumValues(initialMetrics, name);
-  }
-
-  private static double sumValues(List<Map<String, Double>> metrics, String name) {
-    return metrics.stream().mapToDouble(node -> node.getOrDefault(name, 0.0)).sum();
+    return Streams.zip(
+            initialMetrics.stream(),
+            metrics.stream(),
+            (before, after) -> after.getOrDefault(name, 0.0) - before.getOrDefault(name, 0.0))
+        .mapToDouble(increase -> Math.max(0, increase))
+        .sum();
   }
 
   private List<Map<String, Double>> scrapeNodes() {
     return Parallel.map(site.nodes().size(), index -> scrapeNode(site.node(index)));
   }
 
+  /** Returns no metrics for a node that is down. */
   private Map<String, Double> scrapeNode(TestNode node) {
+    if (!node.anonymousApi().isAvailable("/healthz")) {
+      return Map.of();
+    }
     return node.api(admin)
         .send("GET", "/metrics", null)
         .body()

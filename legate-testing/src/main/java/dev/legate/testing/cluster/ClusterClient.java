@@ -112,6 +112,10 @@ public sealed class ClusterClient permits TestCluster {
 
   /** Waits until every site with a ready node is connected and has delivered all its records. */
   public void awaitConvergence() {
+    awaitConvergence(TIMEOUT);
+  }
+
+  public void awaitConvergence(Duration timeout) {
     List<TestSite> liveSites =
         sites.stream().filter(site -> site.nodes().stream().anyMatch(TestNode::isReady)).toList();
     // The primary comes last, because it relays the records of replicas.
@@ -119,6 +123,7 @@ public sealed class ClusterClient permits TestCluster {
       awaitResponse(
           site.api(admin),
           "/api/legate/v1/status",
+          timeout,
           status -> status.path("peers").valueStream().allMatch(ClusterClient::isDrained));
     }
   }
@@ -140,20 +145,19 @@ public sealed class ClusterClient permits TestCluster {
   }
 
   public void awaitReady(TestNode node) {
-    awaitResponse(node.api(admin), "/api/v3/user", _ -> node.isReady());
+    awaitResponse(node.api(admin), "/api/v3/user", TIMEOUT, _ -> node.isReady());
   }
 
   void awaitOnReadyNodes(TestUser user, String path, Predicate<JsonNode> isExpected) {
     nodes().stream()
         .filter(TestNode::isReady)
-        .forEach(node -> awaitResponse(node.api(user), path, isExpected));
+        .forEach(node -> awaitResponse(node.api(user), path, TIMEOUT, isExpected));
   }
 
-  private static void awaitResponse(RestClient api, String path, Predicate<JsonNode> isExpected) {
+  private static void awaitResponse(RestClient api, String path, Duration timeout, Predicate<JsonNode> isExpected) {
     AtomicReference<Object> lastResponse = new AtomicReference<>();
     boolean isSatisfied =
-        Polling.waitUntil(
-            TIMEOUT,
+        Polling.waitUntil(timeout,
             () -> {
               try {
                 JsonNode response = api.withTimeout(Duration.ofSeconds(15)).get(path);
@@ -167,7 +171,7 @@ public sealed class ClusterClient permits TestCluster {
     if (!isSatisfied) {
       throw new AssertionError(
           "Timed out after %s polling %s%s. Last response: %s"
-              .formatted(TIMEOUT, api.baseUrl(), path, lastResponse.get()));
+              .formatted(timeout, api.baseUrl(), path, lastResponse.get()));
     }
   }
 
