@@ -142,7 +142,11 @@ public final class Shard {
         Comparator.comparing((String node) -> !isSettledMember(placement, node))
             .thenComparing(node -> !leader.equals(Optional.of(node))));
     context.sortByHealth(nodes);
-    return new ShardLocation(id, List.copyOf(nodes), leader);
+    boolean sharesPushes =
+        placement.getSharesPushes()
+            && placement.getTargetMembersCount() == 0
+            && nodes.stream().allMatch(context.consensus().health()::isHealthy);
+    return new ShardLocation(id, List.copyOf(nodes), leader, sharesPushes);
   }
 
   /** Streams a snapshot without file content, with every write acknowledged before the call. */

@@ -36,16 +36,22 @@ final class Imbalance {
 
   private static final double LARGE_SHARD_BYTES = 1 << 30;
 
+  /** With the requests of this many average nodes, a shard would overload its leader. */
+  private static final double SHARED_PUSHES_LOAD = 1.5;
+
+  private static final double SHARED_PUSHES_HYSTERESIS = 0.25;
+
   /** The nodes of one shard. */
-  record Roles(List<String> members, String leader) {
+  record Roles(List<String> members, String leader, boolean sharesPushes) {
     static Roles of(ShardPlacementOrBuilder shard) {
       return new Roles(
-          List.copyOf(Placements.listDesiredMembers(shard)), shard.getPreferredLeader());
+          List.copyOf(Placements.listDesiredMembers(shard)), shard.getPreferredLeader(), shard.getSharesPushes());
     }
 
     private double getRequestShare(String node) {
-      double weight = node.equals(leader) ? LEADER_WEIGHT : 1;
-      return members.contains(node) ? weight / (LEADER_WEIGHT + members.size() - 1) : 0;
+      double leaderWeight = sharesPushes ? 1 : LEADER_WEIGHT;
+      double weight = node.equals(leader) ? leaderWeight : 1;
+      return members.contains(node) ? weight / (leaderWeight + members.size() - 1) : 0;
     }
 
     private double getByteShare(String node) {
@@ -80,7 +86,7 @@ final class Imbalance {
           confidence * usage.requestCount() / Math.max(1, requestCount)
               + (1 - confidence) * byteShare;
       shardLoads.add(new Load(requestShare * nodeCount, byteShare * nodeCount));
-      recordChange(shard.getId(), new Roles(List.of(), ""), Roles.of(shard));
+      recordChange(shard.getId(), new Roles(List.of(), "", false), Roles.of(shard));
     }
   }
 
@@ -97,6 +103,11 @@ final class Imbalance {
     double size = Math.min(1, projectLoads.getShard(shardId).storedBytes() / LARGE_SHARD_BYTES);
     double byteShare = shardLoads.get(shardId).bytes() / after.members().size();
     return gain - MIN_MOVE_COST - BYTE_SHARE_COST * byteShare * size;
+  }
+
+  boolean shouldSharePushes(ShardPlacementOrBuilder shard) {
+    return shardLoads.get(shard.getId()).requests()
+        > SHARED_PUSHES_LOAD - (shard.getSharesPushes() ? SHARED_PUSHES_HYSTERESIS : 0);
   }
 
   void recordChange(int shardId, Roles before, Roles after) {

@@ -39,6 +39,11 @@ final class ShardBalancer {
   }
 
   void balanceLoads() {
+    for (ShardPlacement.Builder shard : plan.topology().getShardsBuilderList()) {
+      Roles before = Roles.of(shard);
+      shard.setSharesPushes(imbalance.shouldSharePushes(shard));
+      imbalance.recordChange(shard.getId(), before, Roles.of(shard));
+    }
     // A shard can replace several members in one move, but a move in progress is left alone.
     List<ShardPlacement.Builder> shards = streamMovableShards().toList();
     while (takeBestStep(
@@ -87,7 +92,7 @@ final class ShardBalancer {
   private Stream<Step> streamLeaderChoices(ShardPlacement.Builder shard, List<String> members) {
     Roles before = Roles.of(shard);
     return members.stream()
-        .map(leader -> new Roles(members, leader))
+        .map(leader -> new Roles(members, leader, before.sharesPushes()))
         .map(after ->
             new Step(shard, after, imbalance.computeNetGain(shard.getId(), before, after)));
   }

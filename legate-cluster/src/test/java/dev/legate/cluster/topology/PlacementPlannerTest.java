@@ -1,5 +1,6 @@
 package dev.legate.cluster.topology;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -92,7 +93,7 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void leaderOfBusiestProjectHasNoOtherProjectsInGrownSite() {
+  void busiestProjectOfGrownSiteHasThreeNodesToItself() {
     PlannedSite site = new PlannedSite(3);
     site.addProjects(6, 2000, 0);
     LongStream.rangeClosed(1, 2000).forEach(id -> site.requestCounts.put(id, 1e5 / id));
@@ -103,9 +104,13 @@ class PlacementPlannerTest {
     site.runToCompletion();
 
     int shardId = Iterables.getOnlyElement(site.sizes.column(1L).keySet());
-    String leader = site.topology.getShards(shardId).getPreferredLeader();
+    ShardPlacement busiest = site.topology.getShards(shardId);
     assertThat(site.listShards())
-        .filteredOn(shard -> shard.getMembersList().contains(leader))
+        .filteredOn(ShardPlacement::getSharesPushes)
+        .contains(busiest)
+        .hasSizeLessThan(4);
+    assertThat(site.listShards())
+        .filteredOn(shard -> !Collections.disjoint(shard.getMembersList(), busiest.getMembersList()))
         .filteredOn(shard -> site.sizes.containsRow(shard.getId()))
         .hasSize(1);
   }

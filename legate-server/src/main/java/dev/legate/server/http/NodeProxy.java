@@ -1,5 +1,9 @@
 package dev.legate.server.http;
 
+import java.util.Collections;
+import dev.legate.cluster.ShardLocation;
+import java.util.ArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.ImmutableSortedSet;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -77,10 +81,7 @@ final class NodeProxy {
     boolean isGit = route.client() == Route.Client.GIT;
     boolean isPush = isGit && formatTarget(request.http().req()).endsWith("git-receive-pack");
     if (isPush || (isGit && !isLocal)) {
-      List<String> nodes = cluster.locate(projectId).nodes();
-      if (nodes.indexOf(cluster.nodeName()) != 0) {
-        request.http().header(NODES_HEADER, String.join(" ", nodes));
-      }
+      addNodesHeader(request, cluster.locate(projectId));
     }
     if (isLocal) {
       return false;
@@ -100,6 +101,17 @@ final class NodeProxy {
       throw ProjectHolders.createOutageRefusal(request.access());
     }
     return exchange.hasReadBody();
+  }
+
+  /** A load balancer sends a project's pushes to the first node of the latest header. */
+  private void addNodesHeader(RequestContext request, ShardLocation shard) {
+    List<String> nodes = new ArrayList<>(shard.nodes());
+    if (shard.sharesPushes()) {
+      Collections.shuffle(nodes, ThreadLocalRandom.current());
+    }
+    if (shard.sharesPushes() || nodes.indexOf(cluster.nodeName()) != 0) {
+      request.http().header(NODES_HEADER, String.join(" ", nodes));
+    }
   }
 
   /** Returns false, with the request unexecuted, if {@code node} does not take it. */
