@@ -67,21 +67,9 @@ public final class Referents {
   }
 
   private static void visitTree(byte[] content, Visitor visitor) throws IOException {
-    var id = new MutableObjectId();
-    int position = 0;
-    while (position < content.length) {
-      int mode = 0;
-      while (content[position] != ' ') {
-        mode = (mode << 3) + (content[position++] - '0');
-      }
-      while (content[position] != 0) {
-        position++;
-      }
-      id.fromRaw(content, position + 1);
-      position += 1 + OBJECT_ID_LENGTH;
-      int format = mode & FileMode.TYPE_MASK;
-      if (format != FileMode.TYPE_GITLINK) {
-        visitor.visit(id, format == FileMode.TYPE_TREE ? OBJ_TREE : OBJ_BLOB, mode);
+    for (var entry = new TreeCursor(content); entry.advance(); ) {
+      if (!entry.isSubmodule()) {
+        visitor.visit(entry.getId(), entry.getType(), entry.getMode());
       }
     }
   }

@@ -22,6 +22,7 @@ final class PackHandle implements Pack, Closeable {
   final PackInfo info;
   final IndexedPack indexes;
   private @Nullable PagedFile file;
+  private int lastRank;
 
   PackHandle(PackInfo info, IndexedPack indexes) {
     this.info = info;
@@ -69,7 +70,12 @@ final class PackHandle implements Pack, Closeable {
   /** Returns the index of the object's entry in the order of offsets, or -1. */
   int findRank(AnyObjectId id) {
     long offset = findOffset(id);
-    return offset < 0 ? -1 : indexes.reverseIndex.findPosition(offset);
+    if (offset < 0) {
+      return -1;
+    }
+    // A walk reads a pack roughly in order.
+    lastRank = indexes.reverseIndex.findPositionNear(offset, lastRank);
+    return lastRank;
   }
 
   boolean isAmong(AnyObjectId id, BitSet ranks) {

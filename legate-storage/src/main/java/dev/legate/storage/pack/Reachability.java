@@ -24,21 +24,19 @@ import org.jspecify.annotations.Nullable;
  * commits first, so that it reads no tree that a commit's bitmap covers.
  */
 public final class Reachability {
-  private static final int HEAP_BYTES_PER_ID = 40;
-  private static final int MAX_RECENT_ID_COUNT = 1 << 17;
+  private static final int HEAP_BYTES_PER_ID = 64;
+
+  /** An object to read. A commit and a root tree have the path hash 0. */
+  private record Pending(ObjectId id, int pathHash) {}
 
   private final TieredObjectReader reader;
   private final PackSequence packs;
   private final @Nullable Bitmaps bitmaps;
   private final ObjectSet walkedBlobs;
   private final ObjectSet rootTrees;
-  private final Deque<ObjectId> pending = new ArrayDeque<>();
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private final ChangedEntries changedEntries;
   private int reservedIdCount;
-
-  /** Tree entries that the present walk has seen. Most repeat, and a search in packs is slow. */
-  private @Nullable ObjectId[] recentIds = new ObjectId[0];
-
-  private long lookupCount;
   private ObjectSet reached;
   private @Nullable ObjectSet excluded;
 
@@ -46,6 +44,7 @@ public final class Reachability {
     this.reader = reader;
     this.packs = packs;
     this.bitmaps = bitmaps;
+    changedEntries = new ChangedEntries(reader::reserveHeap);
     walkedBlobs = newSet();
     rootTrees = newSet();
     reached = rootTrees;
@@ -91,7 +90,7 @@ public final class Reachability {
     reached = target;
     excluded = known;
     rootTrees.clear();
-    Arrays.fill(recentIds, null);
+    changedEntries.clear();
     Bitmaps usableBitmaps = shallowCommits.isEmpty() ? bitmaps : null;
     try {
       for (ObjectId tip : tips) {
@@ -100,7 +99,7 @@ public final class Reachability {
         }
       }
       while (!pending.isEmpty()) {
-        ObjectId commit = pending.removeFirst();
+        ObjectId commit = pending.removeFirst().id();
         List<ObjectId> referents = Referents.list(reader.openTransient(commit));
         rootTrees.add(referents.getFirst());
         for (ObjectId parent :
@@ -114,12 +113,11 @@ public final class Reachability {
       throw reader.reportCorruption(e);
     }
     for (ObjectId tree : rootTrees.listIds()) {
-      addTreeEntry(tree, OBJ_TREE);
+      addTreeEntry(tree, OBJ_TREE, 0);
       while (!pending.isEmpty()) {
-        Referents.visitAll(
-            OBJ_TREE,
-            reader.openTransient(pending.removeLast()).getCachedBytes(),
-            (id, type, _) -> addTreeEntry(id, type));
+        Pending next = pending.removeLast();
+        changedEntries.visitEntries(
+            reader.openTransient(next.id()).getCachedBytes(), next.pathHash(), this::addTreeEntry);
       }
     }
   }
@@ -152,7 +150,7 @@ public final class Reachability {
     switch (type) {
       case OBJ_COMMIT -> addCommit(id, usableBitmaps);
       case OBJ_TREE -> rootTrees.add(id);
-      case OBJ_BLOB -> addTreeEntry(id, type);
+      case OBJ_BLOB -> addTreeEntry(id, type, 0);
       default -> {}
     }
   }
@@ -164,44 +162,32 @@ public final class Reachability {
     if (usableBitmaps != null && usableBitmaps.hasBitmap(id)) {
       Bitmaps.addPositions(usableBitmaps.readBitmap(id), reached.positions);
     } else {
-      addPending(id);
+      addPending(id, 0);
     }
   }
 
-  private void addTreeEntry(AnyObjectId entry, int type) {
-    if (lookupCount >= recentIds.length && recentIds.length < MAX_RECENT_ID_COUNT) {
-      int length = Math.max(1 << 10, 2 * recentIds.length);
-      reader.reserveHeap((long) HEAP_BYTES_PER_ID * (length - recentIds.length));
-      recentIds = new ObjectId[length];
-    }
-    int slot = entry.hashCode() & (recentIds.length - 1);
-    if (entry.equals(recentIds[slot])) {
-      return;
-    }
-    ObjectId id = entry.copy();
-    recentIds[slot] = id;
-    lookupCount++;
+  private void addTreeEntry(AnyObjectId id, int type, int pathHash) {
     int position = packs.findPosition(id);
     if (!markReached(id, position)) {
       return;
     }
     if (type == OBJ_TREE) {
-      addPending(id);
+      addPending(id, pathHash);
     } else {
       walkedBlobs.add(id, position);
     }
   }
 
   /** Returns whether the object is new. */
-  private boolean markReached(ObjectId id, int position) {
+  private boolean markReached(AnyObjectId id, int position) {
     return (excluded == null || !excluded.contains(id, position)) && reached.add(id, position);
   }
 
-  private void addPending(ObjectId id) {
+  private void addPending(AnyObjectId id, int pathHash) {
     if (pending.size() == reservedIdCount) {
       reader.reserveHeap(HEAP_BYTES_PER_ID);
       reservedIdCount++;
     }
-    pending.addLast(id);
+    pending.addLast(new Pending(id.copy(), pathHash));
   }
 }

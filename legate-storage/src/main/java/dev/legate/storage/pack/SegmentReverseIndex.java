@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The index positions of a pack's entries, as 32-bit integers in the order of their offsets. */
 final class SegmentReverseIndex implements PackReverseIndex {
+  private static final int NEAR_RANK_COUNT = 1024;
+
   private final SegmentPackIndex index;
   private final MemorySegment segment;
 
@@ -32,11 +34,26 @@ final class SegmentReverseIndex implements PackReverseIndex {
   /** Returns the rank, by offset, of the entry at {@code offset}, or -1. */
   @Override
   public int findPosition(long offset) {
-    int low = 0;
-    int high = (int) index.getObjectCount();
+    return search(offset, 0, (int) index.getObjectCount());
+  }
+
+  /** Like {@link #findPosition}, with fewer cache misses if the result is near {@code rank}. */
+  int findPositionNear(long offset, int rank) {
+    int last = (int) index.getObjectCount() - 1;
+    // An aligned range repeats the probes of the previous call.
+    int low = rank & -NEAR_RANK_COUNT;
+    int high = Math.min(last, low + NEAR_RANK_COUNT - 1);
+    return getOffset(low) <= offset && offset <= getOffset(high)
+        ? search(offset, low, high + 1)
+        : findPosition(offset);
+  }
+
+  private int search(long offset, int firstRank, int endRank) {
+    int low = firstRank;
+    int high = endRank;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      long middleOffset = index.getOffset(getIndexPosition(middle));
+      long middleOffset = getOffset(middle);
       if (offset == middleOffset) {
         return middle;
       } else if (offset < middleOffset) {
@@ -71,10 +88,14 @@ final class SegmentReverseIndex implements PackReverseIndex {
   long getEndOffset(int rank, long maxOffset) {
     return rank + 1 == index.getObjectCount()
         ? maxOffset
-        : index.getOffset(getIndexPosition(rank + 1));
+        : getOffset(rank + 1);
   }
 
   long getIndexPosition(int rank) {
     return segment.getAtIndex(SegmentPackIndex.INT, rank);
+  }
+
+  private long getOffset(int rank) {
+    return index.getOffset(getIndexPosition(rank));
   }
 }
