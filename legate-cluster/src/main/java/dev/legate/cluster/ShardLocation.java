@@ -9,4 +9,5 @@ import java.util.Optional;
  * @param nodes the nodes that hold it, the one most likely to answer first
  * @param sharesPushes whether pushes should go to all of those nodes instead of the first
  */
-public record ShardLocation(int shardId, List<String> nodes, Optional<String> leader, boolean sharesPushes) {}
+public record ShardLocation(
+    int shardId, List<String> nodes, Optional<String> leader, boolean sharesPushes) {}

@@ -57,6 +57,7 @@ public final class LoadReporter {
     LoadReport.Builder report =
         LoadReport.newBuilder()
             .putAllRequestCounts(requests.readCounts())
+            .setBusyNanos(measureBusyTime().toNanos())
             .setFreeBytes(context.store().getUnreservedBytes());
     for (Shard shard : shards.list()) {
       if (shard.isLeader() && shard.id() != SiteCluster.METADATA_SHARD_ID) {
@@ -64,6 +65,14 @@ public final class LoadReporter {
       }
     }
     return report.build();
+  }
+
+  private static Duration measureBusyTime() {
+    return ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .orElse(Duration.ZERO)
+        .dividedBy(Runtime.getRuntime().availableProcessors());
   }
 
   private static LoadReport.Shard measureProjects(ShardStore store) {

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
-import dev.legate.cluster.proto.TopologyOrBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ final class Imbalance {
   private static final long BASE_BYTES = 64 << 20;
 
   /** Neither requests nor bytes count less than this. */
-  private static final double MIN_IMPORTANCE = 0.1;
+  private static final double MIN_IMPORTANCE = 0.05;
 
   /** Bytes count as much as requests once the site's disks have this utilization. */
   private static final double HIGH_DISK_UTILIZATION = 0.25;
@@ -45,10 +44,12 @@ final class Imbalance {
   record Roles(List<String> members, String leader, boolean sharesPushes) {
     static Roles of(ShardPlacementOrBuilder shard) {
       return new Roles(
-          List.copyOf(Placements.listDesiredMembers(shard)), shard.getPreferredLeader(), shard.getSharesPushes());
+          List.copyOf(Placements.listDesiredMembers(shard)),
+          shard.getPreferredLeader(),
+          shard.getSharesPushes());
     }
 
-    private double getRequestShare(String node) {
+    double getRequestShare(String node) {
       double leaderWeight = sharesPushes ? 1 : LEADER_WEIGHT;
       double weight = node.equals(leader) ? leaderWeight : 1;
       return members.contains(node) ? weight / (leaderWeight + members.size() - 1) : 0;
@@ -65,10 +66,18 @@ final class Imbalance {
   private final ProjectLoads projectLoads;
   private final List<Load> shardLoads = new ArrayList<>(List.of(new Load(0, 0)));
   private final Map<String, Load> nodeLoads = new HashMap<>();
+  private final Map<String, Double> speeds = new HashMap<>();
   private final double requestImportance;
   private final double byteImportance;
 
-  Imbalance(TopologyOrBuilder plan, int nodeCount, ProjectLoads loads, double diskUtilization) {
+  /** Starts with no shard on any node. */
+  Imbalance(PlacementPlan plan, ProjectLoads loads) {
+    List<ShardPlacement> shards = plan.topology().getShardsList();
+    int nodeCount = plan.destinations().size();
+    double diskUtilization = plan.disks().computeUtilization();
+    plan.topology()
+        .getNodesList()
+        .forEach(node -> speeds.put(node.getName(), Placements.getSpeed(node)));
     projectLoads = loads;
     double requestCount = loads.getTotal().requestCount();
     double confidence = requestCount / (requestCount + ProjectLoads.MIN_REQUEST_COUNT);
@@ -76,9 +85,8 @@ final class Imbalance {
     byteImportance =
         Math.clamp(
             Math.max(1 - confidence, diskUtilization / HIGH_DISK_UTILIZATION), MIN_IMPORTANCE, 1);
-    long totalBytes =
-        loads.getTotal().getWeightedBytes() + BASE_BYTES * (plan.getShardsCount() - 1);
-    for (ShardPlacement shard : Iterables.skip(plan.getShardsList(), 1)) {
+    long totalBytes = loads.getTotal().getWeightedBytes() + BASE_BYTES * (shards.size() - 1);
+    for (ShardPlacement shard : Iterables.skip(shards, 1)) {
       ProjectLoads.Usage usage = loads.getShard(shard.getId());
       double byteShare = (double) (usage.getWeightedBytes() + BASE_BYTES) / totalBytes;
       // Until there are enough requests, they are expected to follow the bytes.
@@ -86,7 +94,6 @@ final class Imbalance {
           confidence * usage.requestCount() / Math.max(1, requestCount)
               + (1 - confidence) * byteShare;
       shardLoads.add(new Load(requestShare * nodeCount, byteShare * nodeCount));
-      recordChange(shard.getId(), new Roles(List.of(), "", false), Roles.of(shard));
     }
   }
 
@@ -95,7 +102,8 @@ final class Imbalance {
     double gain = 0;
     for (String node : listAffectedNodes(before, after)) {
       gain +=
-          computeScore(getNodeLoad(node)) - computeScore(predictLoad(node, shardId, before, after));
+          computeScore(node, getNodeLoad(node))
+              - computeScore(node, predictLoad(node, shardId, before, after));
     }
     if (before.members().equals(after.members())) {
       return gain - requestImportance * LEADER_TRANSFER_COST;
@@ -110,14 +118,19 @@ final class Imbalance {
         > SHARED_PUSHES_LOAD - (shard.getSharesPushes() ? SHARED_PUSHES_HYSTERESIS : 0);
   }
 
+  void addShard(ShardPlacementOrBuilder shard) {
+    recordChange(shard.getId(), new Roles(List.of(), "", false), Roles.of(shard));
+  }
+
   void recordChange(int shardId, Roles before, Roles after) {
     listAffectedNodes(before, after)
         .forEach(node -> nodeLoads.put(node, predictLoad(node, shardId, before, after)));
   }
 
   /** The busiest node limits the site's throughput, so requests count with a higher power. */
-  private double computeScore(Load load) {
-    return requestImportance * Math.pow(load.requests(), 3) / 3
+  private double computeScore(String node, Load load) {
+    double speed = speeds.getOrDefault(node, 1.0);
+    return requestImportance * speed * Math.pow(load.requests() / speed, 3) / 3
         + byteImportance * Math.pow(load.bytes(), 2);
   }
 

@@ -37,7 +37,14 @@ public final class LoadCollector {
   }
 
   private record Measurement(
-      Layout layout, Optional<ProjectLoads> loads, DiskSpace disks, Deadline expiry) {}
+      Layout layout,
+      Optional<ProjectLoads> loads,
+      DiskSpace disks,
+      Map<String, Double> nodeSpeeds,
+      Deadline expiry) {}
+
+  private record Counters(
+      Topology topology, ProjectLoads loads, Map<String, Long> busyNanos, long nanoTime) {}
 
   private final Function<String, Optional<LoadReport>> fetchReport;
 
@@ -46,6 +53,9 @@ public final class LoadCollector {
   private final Map<String, Map<Long, Long>> requestCountsByNode = new HashMap<>();
   private final Map<Integer, Map<Long, Long>> sizesByShard = new HashMap<>();
 
+  private final Map<String, Long> busyNanos = new HashMap<>();
+  private NodeSpeeds speeds = new NodeSpeeds();
+  private Optional<Counters> previousCounters = Optional.empty();
   private volatile Measurement latest = createEmptyMeasurement();
 
   public LoadCollector(Function<String, Optional<LoadReport>> fetchReport) {
@@ -65,12 +75,16 @@ public final class LoadCollector {
       counts.forEach((id, count) -> requestCounts.merge(id, (double) count, Double::sum));
     }
     ProjectLoads loads = new ProjectLoads(sizesByShard, requestCounts);
+    Counters counters = new Counters(topology, loads, Map.copyOf(busyNanos), System.nanoTime());
+    previousCounters.ifPresent(previous -> sampleSpeeds(previous, counters));
+    previousCounters = Optional.of(counters);
     Duration pause = Comparators.min(MAX_INTERVAL, stopwatch.elapsed().multipliedBy(PAUSE_FACTOR));
     latest =
         new Measurement(
             layout,
             Optional.of(loads).filter(_ -> isComplete),
             new DiskSpace(topology, freeBytes, id -> loads.getShard(id).storedBytes()),
+            speeds.computeSpeeds(),
             Deadline.after(
                 isComplete ? Comparators.max(MIN_INTERVAL, pause) : pause.dividedBy(10)));
   }
@@ -78,6 +92,8 @@ public final class LoadCollector {
   /** Discards the measurement of a former leader, which would be outdated in its next term. */
   public void clearLoads() {
     latest = createEmptyMeasurement();
+    previousCounters = Optional.empty();
+    speeds = new NodeSpeeds();
     List.of(freeBytes, requestCountsByNode, sizesByShard).forEach(Map::clear);
   }
 
@@ -91,16 +107,52 @@ public final class LoadCollector {
     return latest.disks();
   }
 
+  Map<String, Double> getNodeSpeeds() {
+    return latest.nodeSpeeds();
+  }
+
+  private void sampleSpeeds(Counters before, Counters after) {
+    // A move costs CPU time that no request explains.
+    if (!before.topology().equals(after.topology()) || Placements.hasMoves(after.topology())) {
+      return;
+    }
+    Map<String, NodeSpeeds.Sample> samples = new HashMap<>();
+    after
+        .busyNanos()
+        .forEach((node, nanos) -> {
+          double requestCount = countRequests(after, node) - countRequests(before, node);
+          Duration busyTime =
+              Duration.ofNanos(nanos - before.busyNanos().getOrDefault(node, nanos));
+          samples.put(node, new NodeSpeeds.Sample(requestCount, busyTime));
+        });
+    // Counters fall when they decay or a node restarts.
+    if (samples.size() == after.topology().getNodesCount()
+        && samples.values().stream()
+            .allMatch(sample -> sample.requestCount() >= 0 && sample.busyTime().isPositive())) {
+      speeds.addInterval(Duration.ofNanos(after.nanoTime() - before.nanoTime()), samples);
+    }
+  }
+
+  private static double countRequests(Counters counters, String node) {
+    return counters.topology().getShardsList().stream()
+        .mapToDouble(shard ->
+            counters.loads().getShard(shard.getId()).requestCount()
+                * Imbalance.Roles.of(shard).getRequestShare(node))
+        .sum();
+  }
+
   /** Returns the IDs of the shards that were reported. */
   private Set<Integer> pollNodes(Topology topology) {
     Set<String> nodes =
         topology.getNodesList().stream().map(TopologyNode::getName).collect(Collectors.toSet());
+    busyNanos.clear();
     freeBytes.keySet().retainAll(nodes);
     requestCountsByNode.keySet().retainAll(nodes);
     Set<Integer> shardIds = new HashSet<>();
     Parallel.computeAll(nodes, fetchReport)
         .forEach((node, answer) ->
             answer.ifPresent(report -> {
+              busyNanos.put(node, report.getBusyNanos());
               freeBytes.put(node, report.getFreeBytes());
               requestCountsByNode.put(node, report.getRequestCountsMap());
               sizesByShard.putAll(
@@ -120,6 +172,7 @@ public final class LoadCollector {
         Layout.of(Topology.getDefaultInstance()),
         Optional.empty(),
         DiskSpace.UNLIMITED,
+        Map.of(),
         Deadline.after(Duration.ZERO));
   }
 }

@@ -15,12 +15,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** Decides where shards belong. It has no state beyond one plan and does no I/O. */
 public final class PlacementPlanner {
   public static final int REPLICA_COUNT = 3;
+
+  private static final double SPEED_TOLERANCE = 0.1;
 
   /**
    * All that a plan depends on.
@@ -32,6 +35,7 @@ public final class PlacementPlanner {
       Topology topology,
       Optional<ProjectLoads> loads,
       DiskSpace disks,
+      Map<String, Double> nodeSpeeds,
       List<String> unreachableNodes,
       List<String> lostNodes) {}
 
@@ -81,7 +85,13 @@ public final class PlacementPlanner {
         .forEach(empty::addNodes);
     PlacementPlanner planner =
         new PlacementPlanner(
-            new Input(empty.build(), Optional.empty(), DiskSpace.UNLIMITED, List.of(), List.of()));
+            new Input(
+                empty.build(),
+                Optional.empty(),
+                DiskSpace.UNLIMITED,
+                Map.of(),
+                List.of(),
+                List.of()));
     planner.addShards(shardCount);
     planner.topology.getShardsBuilder(SiteCluster.METADATA_SHARD_ID).setCreating(false);
     return planner.topology.build();
@@ -92,27 +102,56 @@ public final class PlacementPlanner {
     PlacementPlanner planner = new PlacementPlanner(input);
     planner.topology.getShardsBuilderList().forEach(planner.plan::ensureLeader);
     planner.topology.getShardsBuilderList().forEach(planner::restoreReplicaCount);
+    planner.updateSpeeds(input.nodeSpeeds());
     input.loads().ifPresent(planner::balanceSite);
     planner.dropEmptiedNodes();
     return planner.topology.build();
+  }
+
+  private void updateSpeeds(Map<String, Double> measuredSpeeds) {
+    for (TopologyNode.Builder node : topology.getNodesBuilderList()) {
+      double stored = Placements.getSpeed(node);
+      double measured = measuredSpeeds.getOrDefault(node.getName(), stored);
+      if (Math.abs(measured / stored - 1) > SPEED_TOLERANCE) {
+        node.setSpeed(measured);
+      }
+    }
   }
 
   private void balanceSite(ProjectLoads loads) {
     for (TopologyNode.Builder node : topology.getNodesBuilderList()) {
       node.setLowOnSpace(!hasSpace(node.getName(), 0));
     }
-    ShardBalancer balancer = new ShardBalancer(plan, loads);
-    balancer.relieveFullNodes();
+    new ShardBalancer(plan, loads, _ -> true).relieveFullNodes();
     // A node that is down, or a shard that has no load yet, would skew the optional work.
     if (!plan.destinations().equals(stayingNodes)
         || topology.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {
       return;
     }
     // Shards move before they split, because that relieves busy nodes sooner.
-    balancer.balanceLoads();
+    balanceLoads(loads);
     if (!topology.hasMove()) {
       splitOrAddShards(loads);
     }
+  }
+
+  /** The busiest shards get the fastest nodes, and the others then make room for them. */
+  private void balanceLoads(ProjectLoads loads) {
+    Imbalance imbalance = new Imbalance(plan, loads);
+    for (ShardPlacement.Builder shard : topology.getShardsBuilderList()) {
+      shard.setSharesPushes(imbalance.shouldSharePushes(shard));
+    }
+    List<Integer> busyIds =
+        topology.getShardsList().stream()
+            .filter(ShardPlacement::getSharesPushes)
+            .map(ShardPlacement::getId)
+            .sorted(Comparator.comparingDouble(id -> -loads.getShard(id).requestCount()))
+            .toList();
+    for (int id : busyIds) {
+      List<Integer> busierIds = busyIds.subList(0, busyIds.indexOf(id) + 1);
+      new ShardBalancer(plan, loads, busierIds::contains).balanceLoads(other -> other == id);
+    }
+    new ShardBalancer(plan, loads, _ -> true).balanceLoads(id -> !busyIds.contains(id));
   }
 
   private void splitOrAddShards(ProjectLoads loads) {

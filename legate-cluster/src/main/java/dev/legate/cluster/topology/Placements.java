@@ -5,6 +5,7 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.ShardPlacementOrBuilder;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
+import dev.legate.cluster.proto.TopologyNodeOrBuilder;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,15 @@ public final class Placements {
     return shard.getTargetMembersCount() > 0
         ? shard.getTargetMembersList()
         : shard.getMembersList();
+  }
+
+  static boolean hasMoves(Topology topology) {
+    return topology.hasMove()
+        || topology.getShardsList().stream().anyMatch(shard -> shard.getTargetMembersCount() > 0);
+  }
+
+  static double getSpeed(TopologyNodeOrBuilder node) {
+    return node.hasSpeed() ? node.getSpeed() : 1;
   }
 
   public static Optional<TopologyNode> findNode(Topology topology, String name) {

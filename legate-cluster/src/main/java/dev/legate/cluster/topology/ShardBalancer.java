@@ -7,6 +7,7 @@ import dev.legate.cluster.topology.Imbalance.Roles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Moves replicas off full disks, and replicas and leaders to the nodes with less load. */
@@ -16,11 +17,13 @@ final class ShardBalancer {
   private final PlacementPlan plan;
   private final Imbalance imbalance;
 
-  ShardBalancer(PlacementPlan plan, ProjectLoads loads) {
+  /** Ignores the shards whose IDs {@code isIncluded} rejects, and their load. */
+  ShardBalancer(PlacementPlan plan, ProjectLoads loads, IntPredicate isIncluded) {
     this.plan = plan;
-    imbalance =
-        new Imbalance(
-            plan.topology(), plan.destinations().size(), loads, plan.disks().computeUtilization());
+    imbalance = new Imbalance(plan, loads);
+    plan.topology().getShardsList().stream()
+        .filter(shard -> isIncluded.test(shard.getId()))
+        .forEach(imbalance::addShard);
   }
 
   /** Moves the largest shards that fit elsewhere, until each node will have enough free space. */
@@ -38,14 +41,10 @@ final class ShardBalancer {
     }
   }
 
-  void balanceLoads() {
-    for (ShardPlacement.Builder shard : plan.topology().getShardsBuilderList()) {
-      Roles before = Roles.of(shard);
-      shard.setSharesPushes(imbalance.shouldSharePushes(shard));
-      imbalance.recordChange(shard.getId(), before, Roles.of(shard));
-    }
+  void balanceLoads(IntPredicate isMovable) {
     // A shard can replace several members in one move, but a move in progress is left alone.
-    List<ShardPlacement.Builder> shards = streamMovableShards().toList();
+    List<ShardPlacement.Builder> shards =
+        streamMovableShards().filter(shard -> isMovable.test(shard.getId())).toList();
     while (takeBestStep(
         shards.stream().flatMap(this::streamSteps).filter(step -> step.netGain() > 0),
         DiskSpace.PREFERRED_FREE_FRACTION)) {}

@@ -84,6 +84,7 @@ public final class TopologyController {
             current,
             loadCollector.findLoads(current),
             loadCollector.getDiskSpace(),
+            loadCollector.getNodeSpeeds(),
             nodes.stream().filter(isReachable.negate()).toList(),
             nodes.stream().filter(consensus::isLost).toList()));
   }

@@ -1,6 +1,5 @@
 package dev.legate.cluster.topology;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -9,6 +8,7 @@ import com.google.common.collect.Multiset;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,12 +88,13 @@ class PlacementPlannerTest {
     }
     site.runToCompletion();
 
-    assertThat(site.movedBytes).isLessThan(80 * GIB);
+    assertThat(site.movedBytes).isLessThan(20 * GIB);
+    assertThat(site.leaderChangeCount).isLessThan(120);
     assertThat(site.listNodes()).allMatch(node -> site.getUsedBytes(node) < 18 * GIB);
   }
 
   @Test
-  void busiestProjectOfGrownSiteHasThreeNodesToItself() {
+  void busiestProjectOfGrownSiteSharesItsPushesAmongTheFastestNodes() {
     PlannedSite site = new PlannedSite(3);
     site.addProjects(6, 2000, 0);
     LongStream.rangeClosed(1, 2000).forEach(id -> site.requestCounts.put(id, 1e5 / id));
@@ -102,6 +103,9 @@ class PlacementPlannerTest {
     }
 
     site.runToCompletion();
+    List<String> fastNodes = List.of("node-7", "node-8", "node-9");
+    fastNodes.forEach(node -> site.nodeSpeeds.put(node, 1.2));
+    site.runToCompletion();
 
     int shardId = Iterables.getOnlyElement(site.sizes.column(1L).keySet());
     ShardPlacement busiest = site.topology.getShards(shardId);
@@ -109,10 +113,21 @@ class PlacementPlannerTest {
         .filteredOn(ShardPlacement::getSharesPushes)
         .contains(busiest)
         .hasSizeLessThan(4);
+    assertThat(busiest.getMembersList()).hasSameElementsAs(fastNodes);
     assertThat(site.listShards())
-        .filteredOn(shard -> !Collections.disjoint(shard.getMembersList(), busiest.getMembersList()))
-        .filteredOn(shard -> site.sizes.containsRow(shard.getId()))
-        .hasSize(1);
+        .filteredOn(shard -> fastNodes.contains(shard.getPreferredLeader()))
+        .containsExactly(busiest);
+  }
+
+  @Test
+  void slowNodeLeadsFewerShards() {
+    PlannedSite site = new PlannedSite(3);
+    site.nodeSpeeds.putAll(Map.of("node-0", 0.6, "node-1", 1.2, "node-2", 1.2));
+
+    site.runToCompletion();
+
+    assertThat(site.listShards()).noneMatch(shard -> shard.getPreferredLeader().equals("node-0"));
+    assertThat(site.leaderChangeCount).isEqualTo(2);
   }
 
   @Test

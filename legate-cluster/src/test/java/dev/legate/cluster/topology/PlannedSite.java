@@ -24,6 +24,7 @@ final class PlannedSite {
   /** In bytes, by node. Other nodes have unlimited space. */
   final Map<String, Long> capacities = new HashMap<>();
 
+  final Map<String, Double> nodeSpeeds = new HashMap<>();
   Topology topology;
   List<String> lostNodes = List.of();
   long movedBytes;
@@ -72,7 +73,8 @@ final class PlannedSite {
             Maps.transformEntries(capacities, (node, capacity) -> capacity - getUsedBytes(node)),
             id -> loads.getShard(id).storedBytes());
     return PlacementPlanner.planNextSteps(
-        new PlacementPlanner.Input(topology, Optional.of(loads), disks, lostNodes, lostNodes));
+        new PlacementPlanner.Input(
+            topology, Optional.of(loads), disks, nodeSpeeds, lostNodes, lostNodes));
   }
 
   /** Fails if a node runs out of space while it has both its old and its new replicas. */

@@ -1,10 +1,7 @@
 package dev.legate.server.http;
 
-import java.util.Collections;
-import dev.legate.cluster.ShardLocation;
-import java.util.ArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.ImmutableSortedSet;
+import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -19,10 +16,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Passes a request for a project to a node that holds it. The request travels over the mutually

@@ -1,12 +1,13 @@
 package dev.legate.storage.ingest;
 
-import com.google.common.hash.Hashing;
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.AnyObjectId;
-import java.util.Arrays;
-import org.eclipse.jgit.lib.MutableObjectId;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
+
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.MutableObjectId;
 
 /** Reads the entries of a well-formed tree without copying their names. */
 public final class TreeCursor {
@@ -49,7 +50,9 @@ public final class TreeCursor {
   }
 
   public int getType() {
-    return (mode & FileMode.TYPE_MASK) == FileMode.TYPE_TREE ? Constants.OBJ_TREE : Constants.OBJ_BLOB;
+    return (mode & FileMode.TYPE_MASK) == FileMode.TYPE_TREE
+        ? Constants.OBJ_TREE
+        : Constants.OBJ_BLOB;
   }
 
   public boolean isSubmodule() {
@@ -67,7 +70,9 @@ public final class TreeCursor {
   }
 
   public int hashName(int seed) {
-    return Hashing.murmur3_32_fixed(seed).hashBytes(content, nameStart, nameEnd - nameStart).asInt();
+    return Hashing.murmur3_32_fixed(seed)
+        .hashBytes(content, nameStart, nameEnd - nameStart)
+        .asInt();
   }
 
   int getMode() {

@@ -1,10 +1,11 @@
 package dev.legate.storage.pack;
 
+import dev.legate.storage.ingest.TreeCursor;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.HashMap;
 import org.eclipse.jgit.lib.AnyObjectId;
-import dev.legate.storage.ingest.TreeCursor;
+
 /**
  * Compares each tree of a walk with the previous one at its path. A commit changes few entries, and
  * comparing an entry costs far less than finding its ID in a large pack.

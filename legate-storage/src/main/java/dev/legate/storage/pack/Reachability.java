@@ -10,7 +10,6 @@ import dev.legate.storage.ingest.Referents;
 import dev.legate.storage.io.CorruptDataException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;

@@ -86,9 +86,7 @@ final class SegmentReverseIndex implements PackReverseIndex {
   public void verifyPackChecksum(String packPath) {}
 
   long getEndOffset(int rank, long maxOffset) {
-    return rank + 1 == index.getObjectCount()
-        ? maxOffset
-        : getOffset(rank + 1);
+    return rank + 1 == index.getObjectCount() ? maxOffset : getOffset(rank + 1);
   }
 
   long getIndexPosition(int rank) {

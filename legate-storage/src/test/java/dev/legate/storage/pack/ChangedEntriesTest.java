@@ -1,17 +1,18 @@
 package dev.legate.storage.pack;
 
-import org.eclipse.jgit.lib.FileMode;
-import java.util.Map;
-import java.util.List;
-import java.util.SortedMap;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.ArrayList;
-import com.google.common.collect.Sets;
-import org.eclipse.jgit.lib.TreeFormatter;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.TreeFormatter;
+import org.junit.jupiter.api.Test;
 
 class ChangedEntriesTest {
   private static final List<FileMode> MODES =
@@ -30,7 +31,8 @@ class ChangedEntriesTest {
         entries.remove("file" + random.nextInt(30));
         entries.put(
             "file" + random.nextInt(30),
-            new TreeItem(MODES.get(random.nextInt(3)), new ObjectId(0, 0, 0, 0, random.nextInt(3))));
+            new TreeItem(
+                MODES.get(random.nextInt(3)), new ObjectId(0, 0, 0, 0, random.nextInt(3))));
       }
       TreeFormatter tree = new TreeFormatter();
       entries.forEach((name, entry) -> tree.append(name, entry.mode(), entry.id()));

@@ -1,8 +1,5 @@
 package dev.legate.testing.benchmark;
 
-import java.util.Optional;
-import dev.legate.testing.benchmark.workload.IdleHistories;
-import java.nio.file.Files;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -12,29 +9,27 @@ import dev.legate.cli.local.Polling;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.workload.Dataset;
+import dev.legate.testing.benchmark.workload.IdleHistories;
 import dev.legate.testing.benchmark.workload.Remote;
 import dev.legate.testing.benchmark.workload.SyntheticProject;
-import dev.legate.testing.client.PackBuilder;
-import dev.legate.testing.client.RefCommand;
-import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.eclipse.jgit.lib.ObjectId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

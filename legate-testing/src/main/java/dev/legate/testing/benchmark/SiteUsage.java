@@ -1,9 +1,9 @@
 package dev.legate.testing.benchmark;
 
-import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Streams;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;

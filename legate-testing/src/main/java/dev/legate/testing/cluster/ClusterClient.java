@@ -154,10 +154,12 @@ public sealed class ClusterClient permits TestCluster {
         .forEach(node -> awaitResponse(node.api(user), path, TIMEOUT, isExpected));
   }
 
-  private static void awaitResponse(RestClient api, String path, Duration timeout, Predicate<JsonNode> isExpected) {
+  private static void awaitResponse(
+      RestClient api, String path, Duration timeout, Predicate<JsonNode> isExpected) {
     AtomicReference<Object> lastResponse = new AtomicReference<>();
     boolean isSatisfied =
-        Polling.waitUntil(timeout,
+        Polling.waitUntil(
+            timeout,
             () -> {
               try {
                 JsonNode response = api.withTimeout(Duration.ofSeconds(15)).get(path);

@@ -1,11 +1,12 @@
 package dev.legate.testing.benchmark.workload;
 
-import java.io.IOException;
-import dev.legate.testing.client.RefCommand;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SyntheticCommit;
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.eclipse.jgit.lib.ObjectId;
+
 /** Incompressible histories that give an installation its size. */
 public final class IdleHistories {
   private static final int MAX_UPLOAD_BYTES = 32 << 20;
