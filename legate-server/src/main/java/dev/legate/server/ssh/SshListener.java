@@ -147,6 +147,7 @@ final class SshListener implements Closeable {
         server, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_IO_THREADS));
     CoreModuleProperties.AUTH_TIMEOUT.set(server, AUTHENTICATION_TIMEOUT);
     CoreModuleProperties.IDLE_TIMEOUT.set(server, config.idleTimeout());
+    CoreModuleProperties.NIO2_MIN_WRITE_TIMEOUT.set(server, config.idleTimeout());
     CoreModuleProperties.WINDOW_TIMEOUT.set(server, config.idleTimeout());
     CoreModuleProperties.WAIT_FOR_SPACE_TIMEOUT.set(server, config.idleTimeout());
     CoreModuleProperties.MAX_CONCURRENT_CHANNELS.set(server, MAX_CHANNELS_PER_CONNECTION);

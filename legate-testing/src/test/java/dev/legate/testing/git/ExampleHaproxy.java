@@ -30,6 +30,7 @@ final class ExampleHaproxy implements AutoCloseable {
   private final Path directory;
   private final TestSite site;
   private final int httpsPort = findFreePort();
+  private final int sshPort = findFreePort();
   private ProcessHandle process;
 
   /** Sends the requests for each node of {@code site} to the {@code HOST:PORT} of {@code route}. */
@@ -41,15 +42,16 @@ final class ExampleHaproxy implements AutoCloseable {
     Files.copy(directory.resolve("ca.pem"), directory.resolve("legate-ca.pem"));
     issueCertificate(authority, "site");
     int nodePort = findFreePort();
+    int nodeSshPort = findFreePort();
     int healthPort = findFreePort();
     String config =
         Files.readString(EXAMPLE)
             .replace("/etc/haproxy", directory.toString())
             .replace("bind :443", "bind 127.0.0.1:" + httpsPort)
-            .replace("bind :2022", "bind 127.0.0.1:" + findFreePort())
+            .replace("bind :2022", "bind 127.0.0.1:" + sshPort)
             .replaceAll(":8080\\b", ":" + nodePort)
             .replaceAll("(?<=:|port )8081\\b", Integer.toString(healthPort))
-            .replaceAll(":2222\\b", ":" + findFreePort());
+            .replaceAll(":2222\\b", ":" + nodeSshPort);
     for (int number = 1; number <= 3; number++) {
       TestNode node = site.node(number - 1);
       String host = "127.0.1." + number;
@@ -60,7 +62,7 @@ final class ExampleHaproxy implements AutoCloseable {
                   host + ":" + nodePort,
                   host + ":" + healthPort,
                   issueCertificate(authority, node.name()),
-                  route.apply(node));
+                  route.apply(node)) + formatSshRelay(node, host + ":" + nodeSshPort);
     }
     checkState(!config.contains("example.com"), "An address of the example was not replaced");
     Files.writeString(directory.resolve("haproxy.cfg"), config);
@@ -78,6 +80,10 @@ final class ExampleHaproxy implements AutoCloseable {
         "origin",
         "https://%s:%s@%s/%s.git"
             .formatted(user.login(), user.token(), authority, project.fullName()));
+  }
+
+  String formatSshUrl(TestProject project) {
+    return "ssh://git@127.0.0.1:%d/%s.git".formatted(sshPort, project.fullName());
   }
 
   /** Breaks all connections, while a second process takes over the ports. */
@@ -131,6 +137,15 @@ final class ExampleHaproxy implements AutoCloseable {
         server node %s no-check
     """
         .formatted(name, address, certificate, healthAddress, target);
+  }
+
+  private static String formatSshRelay(TestNode node, String address) {
+    return """
+    listen %s-ssh
+        bind %s
+        server node 127.0.0.1:%d no-check
+    """
+        .formatted(node.name(), address, node.sshPort());
   }
 
   private static int findFreePort() throws IOException {

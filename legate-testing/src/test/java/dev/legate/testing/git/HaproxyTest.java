@@ -1,5 +1,6 @@
 package dev.legate.testing.git;
 
+import dev.legate.testing.client.OpenSsh;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,6 +51,21 @@ class HaproxyTest {
       git.run("push", "origin", "main");
       git.run("fetch", "--refetch", "origin", "main");
       assertThat(git.resolveRevision("FETCH_HEAD")).isEqualTo(commitId);
+    }
+  }
+
+  @Test
+  void passesSshThrough(@TempDir Path keyDirectory) throws IOException {
+    OpenSsh ssh = OpenSsh.create(keyDirectory, "ed25519");
+    ssh.register(site, user);
+    try (var haproxy =
+        new ExampleHaproxy(proxyDirectory, site, node -> node.url().getAuthority())) {
+      String url = haproxy.formatSshUrl(project);
+
+      ssh.configure(git).run("push", url, "main");
+
+      assertThat(ssh.configure(git).listRemoteRefs(url))
+          .containsEntry("refs/heads/main", git.resolveRevision("main"));
     }
   }
 
