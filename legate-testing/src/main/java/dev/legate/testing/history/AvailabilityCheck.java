@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
 /** A write that its site owns needs neither the link nor any one node of three. */
 final class AvailabilityCheck extends Check {
   private static final Pattern NEEDS_LINK = Pattern.compile("disconnected|no review numbers");
-  private static final Pattern NEEDS_NODE = Pattern.compile(
-"majority|available|overloaded|catching up|does not hold|timed out|try again shortly|cannot store|nearly full");
+  private static final Pattern NEEDS_NODE =
+      Pattern.compile(
+          "majority|available|overloaded|catching up|does not hold|timed out|try again shortly|cannot store|nearly full");
 
   private final LeaseMoves moves;
 

@@ -62,7 +62,8 @@ final class ExampleHaproxy implements AutoCloseable {
                   host + ":" + nodePort,
                   host + ":" + healthPort,
                   issueCertificate(authority, node.name()),
-                  route.apply(node)) + formatSshRelay(node, host + ":" + nodeSshPort);
+                  route.apply(node))
+              + formatSshRelay(node, host + ":" + nodeSshPort);
     }
     checkState(!config.contains("example.com"), "An address of the example was not replaced");
     Files.writeString(directory.resolve("haproxy.cfg"), config);

@@ -1,9 +1,9 @@
 package dev.legate.testing.git;
 
-import dev.legate.testing.client.OpenSsh;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;

@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -104,6 +106,7 @@ public final class FaultLoadBenchmark implements Callable<Integer> {
                   samples,
                   "comment",
                   commenters.get(ThreadLocalRandom.current().nextInt(REVIEW_COUNT))));
+      startLoop(pushRate, () -> recordSample(samples, "handshake", () -> openConnection(site)));
       loops.forEach(CompletableFuture::join);
     }
     idleDevelopers.forEach(developer -> developer.workingCopy().close());
@@ -146,6 +149,16 @@ public final class FaultLoadBenchmark implements Callable<Integer> {
 
   private void startLoop(int ratePerSecond, Latencies.Operation operation) {
     loops.add(OpenLoop.start(ratePerSecond, duration, operation));
+  }
+
+  /** Involves no node, and so shows how much the clients, the network and the balancer vary. */
+  private static void openConnection(TestSite site) throws IOException {
+    try (var socket =
+        (SSLSocket)
+            SSLSocketFactory.getDefault()
+                .createSocket(site.url().getHost(), site.url().getPort())) {
+      socket.startHandshake();
+    }
   }
 
   private static void pushWithLightClient(Dataset dataset, PrintStream samples) {
