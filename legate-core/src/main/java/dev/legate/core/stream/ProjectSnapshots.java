@@ -96,11 +96,15 @@ public final class ProjectSnapshots {
           return;
         }
       }
-    } else if (chunk.getIndex() != log.getNextSnapshotChunk()
+    } else if (chunk.getIndex() > log.getNextSnapshotChunk()
+ || chunk.getTransferId() != log.getSnapshotTransferId()
         || !chunk.getApplied().equals(log.getSnapshotVector())) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "snapshot chunk %d does not continue the installed chunks".formatted(chunk.getIndex()));
+    } else if (chunk.getIndex() < log.getNextSnapshotChunk()) {
+      // The sender repeats chunks whose reply was lost.
+      return;
     }
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       byte[] key = entry.getKey().toByteArray();
@@ -117,7 +121,7 @@ public final class ProjectSnapshots {
           Key.EMPTY,
           log.toBuilder()
               .setNextSnapshotChunk(chunk.getIndex() + 1)
-              .setSnapshotVector(chunk.getApplied())
+              .setSnapshotVector(chunk.getApplied()).setSnapshotTransferId(chunk.getTransferId())
               .build());
       return;
     }
@@ -128,7 +132,7 @@ public final class ProjectSnapshots {
         Key.EMPTY,
         log.toBuilder()
             .clearNextSnapshotChunk()
-            .clearSnapshotVector()
+            .clearSnapshotVector().clearSnapshotTransferId()
             // The refs changed without a record, which invalidates a planned prune.
             .setPruneEpoch(log.getPruneEpoch() + 1)
             .setApplied(chunk.getApplied())

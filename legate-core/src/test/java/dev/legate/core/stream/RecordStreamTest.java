@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.ProjectSnapshotChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -140,6 +141,21 @@ class RecordStreamTest extends TwoSiteFixture {
         Command.newBuilder()
             .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), null, 1)),
         Code.CONFLICT);
+  }
+
+  @Test
+  void snapshotContinuesAfterRepeatedChunksButNotWithThoseOfAnotherTransfer() {
+    frankfurt.accept(frankfurt.buildPush("a", 2));
+    ProjectSnapshotChunk chunk = ProjectSnapshots.readChunk(frankfurt.view(), null, 1);
+    while (!chunk.getLast()) {
+      bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
+      bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), chunk, 1);
+      bangalore.expectRefusal(Command.newBuilder().setInstallSnapshot(chunk.toBuilder().setTransferId(1)), Code.STREAM_GAP);
+    }
+    bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
+
+    assertThat(bangalore.view().refs().getObjectId("refs/heads/a")).isEqualTo(TestSite.formatId(2));
   }
 
   @Test
