@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import dev.legate.storage.fetch.FetchPlanner;
+import dev.legate.storage.fetch.ObjectFilter;
+import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.PackInfo;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +57,26 @@ class RepackTest extends StoreFixture {
 
       assertThat(reader.open(packed).getType()).isEqualTo(OBJ_COMMIT);
       assertThat(reader.open(hot).getType()).isEqualTo(OBJ_COMMIT);
+    }
+  }
+
+  @Test
+  void plannedFetchOutlivesTheDeletionOfItsPacks() throws IOException {
+    ObjectId tip = pushEdits("topic", 2);
+    node.repackIncrementally();
+    var output = new ByteArrayOutputStream();
+    try (TieredObjectReader reader = node.objects.newReader()) {
+      var planner = new FetchPlanner(reader, List.of(tip), List.of(), List.of());
+      OutgoingPack pack = planner.planPack(ObjectFilter.NONE, /* isThin= */ false);
+      planner.discardCommitGraph();
+      pushEdits("topic", 1);
+      node.repackFully();
+      pack.writeTo(output, /* allowsOffsetDeltas= */ true);
+    }
+
+    try (var clone = new TestHistory()) {
+      clone.receive(output.toByteArray());
+      clone.verifyComplete(tip);
     }
   }
 

@@ -97,7 +97,7 @@ public final class ProjectSnapshots {
         }
       }
     } else if (chunk.getIndex() > log.getNextSnapshotChunk()
- || chunk.getTransferId() != log.getSnapshotTransferId()
+        || chunk.getTransferId() != log.getSnapshotTransferId()
         || !chunk.getApplied().equals(log.getSnapshotVector())) {
       throw new RefusedException(
           Code.STREAM_GAP,
@@ -121,7 +121,8 @@ public final class ProjectSnapshots {
           Key.EMPTY,
           log.toBuilder()
               .setNextSnapshotChunk(chunk.getIndex() + 1)
-              .setSnapshotVector(chunk.getApplied()).setSnapshotTransferId(chunk.getTransferId())
+              .setSnapshotVector(chunk.getApplied())
+              .setSnapshotTransferId(chunk.getTransferId())
               .build());
       return;
     }
@@ -132,7 +133,8 @@ public final class ProjectSnapshots {
         Key.EMPTY,
         log.toBuilder()
             .clearNextSnapshotChunk()
-            .clearSnapshotVector().clearSnapshotTransferId()
+            .clearSnapshotVector()
+            .clearSnapshotTransferId()
             // The refs changed without a record, which invalidates a planned prune.
             .setPruneEpoch(log.getPruneEpoch() + 1)
             .setApplied(chunk.getApplied())

@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.ProjectSnapshotChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -10,6 +9,7 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
@@ -151,7 +151,9 @@ class RecordStreamTest extends TwoSiteFixture {
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
       chunk = ProjectSnapshots.readChunk(frankfurt.view(), chunk, 1);
-      bangalore.expectRefusal(Command.newBuilder().setInstallSnapshot(chunk.toBuilder().setTransferId(1)), Code.STREAM_GAP);
+      bangalore.expectRefusal(
+          Command.newBuilder().setInstallSnapshot(chunk.toBuilder().setTransferId(1)),
+          Code.STREAM_GAP);
     }
     bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
 

@@ -37,11 +37,11 @@ public final class FetchPlanner {
   private static final int MAX_BASE_COUNT = 4;
 
   private final TieredObjectReader reader;
-  private final CommitWalk walk;
   private final Set<RevObject> wants = new LinkedHashSet<>();
   private final SequencedSet<RevCommit> haves;
   private final Set<RevCommit> shallows;
   private final Set<RevCommit> unshallows = new HashSet<>();
+  private CommitWalk walk;
   private @Nullable Reachability reachability;
 
   /**
@@ -165,7 +165,10 @@ public final class FetchPlanner {
     shallows.clear();
     unshallows.clear();
     reachability = null;
-    walk.dispose();
+    // RevWalk.dispose would close the reader's packs, which a repack may delete before they are
+    // sent.
+    walk = new CommitWalk(reader);
+    reader.releaseMemory();
   }
 
   private Set<RevCommit> listRequestedCommits() throws IOException {

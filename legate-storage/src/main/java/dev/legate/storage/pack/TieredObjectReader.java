@@ -178,13 +178,18 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     }
   }
 
-  @Override
-  public void close() {
+  /** Releases what earlier reads have reserved, and keeps the packs open. */
+  public void releaseMemory() {
     if (reservation != null) {
       reservation.close();
       reservation = null;
     }
     decoder.close();
+  }
+
+  @Override
+  public void close() {
+    releaseMemory();
     try {
       locator.close();
     } catch (IOException e) {
