@@ -14,6 +14,8 @@ final class SimulatedRequest {
   /** A client waits for this many turns before it repeats its request. */
   private static final int TIMEOUT_TURN_COUNT = 2;
 
+  private static final int REQUESTS_PER_LOST_REPLY = 4;
+
   private final Installation installation;
   private final SimulatedRouter.Context context;
   private final SimulatedSite entrySite;
@@ -68,6 +70,9 @@ final class SimulatedRequest {
       return;
     }
     if (router != null) {
+      if (command.getRequestId().hashCode() % REQUESTS_PER_LOST_REPLY == 0 && router.loseReply()) {
+        return;
+      }
       if (!RequestView.isRepeatable(command) || ++idleTurnCount < TIMEOUT_TURN_COUNT) {
         return;
       }
