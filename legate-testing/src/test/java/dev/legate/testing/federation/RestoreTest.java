@@ -1,5 +1,7 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.client.StockGit;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,8 +43,7 @@ class RestoreTest {
         handedOver.moveLease(site, liveSite);
         TrackedBranch inLaterProject =
             new TrackedBranch(user, cluster.createProject(user), site.name() + "/topic");
-        inLaterProject.push(site);
-        cluster.awaitConvergence();
+        inLaterProject.push(site); String uploadId = uploadLfsFile(site, user, main.project()); cluster.awaitConvergence();
 
         try (ContinuousPushes pushes =
             new ContinuousPushes(List.of(liveSite), user, List.of(main.project()))) {
@@ -62,7 +63,7 @@ class RestoreTest {
           pushes.stopAndVerify(List.of(site));
         }
 
-        assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
+        verifyMirror(site, user, main.project(), uploadId); assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
         branches.addAll(List.of(handedOver, later, inLaterProject));
         branches.forEach(branch -> branch.push(site));
         branches.add(openReview(site, user, main.fork(site.name() + "/restored")));
@@ -156,7 +157,25 @@ class RestoreTest {
     }
   }
 
-  private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
+  /** Returns the ID of a commit that only a review ref reaches. */
+private String uploadLfsFile(TestSite site, TestUser user, TestProject project) {
+ StockGit git = StockGit.clone(directory.resolve("upload-" + site.name()), site.remoteUrl(user, project));
+ git.run("lfs", "install", "--local"); git.run("lfs", "track", "asset.bin"); git.run("add", ".gitattributes");
+ String commitId = git.commitFile("asset.bin", site.name(), "Add an asset");
+ git.run("push", "origin", "HEAD:refs/for/main");
+ return commitId;
+}
+
+private void verifyMirror(TestSite site, TestUser user, TestProject project, String uploadId) {
+ StockGit git = StockGit.init(directory.resolve("mirror-" + site.name()), site.remoteUrl(user, project));
+ git.run("lfs", "install", "--local");
+ git.run("fetch", "origin", "refs/*:refs/remotes/origin/*");
+ git.run("fsck", "--strict");
+ git.run("checkout", uploadId);
+ assertThat(git.directory().resolve("asset.bin")).hasContent(site.name());
+}
+
+private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
     TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
     main.push(cluster.primary());
     cluster.awaitConvergence();
