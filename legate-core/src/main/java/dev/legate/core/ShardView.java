@@ -46,6 +46,11 @@ public final class ShardView {
     return tables.list(PENDING_PROJECTS, Key.of(peer));
   }
 
+  /** Returns the IDs of projects with records that any peer has not acknowledged. */
+  public List<Long> listPendingProjects() {
+    return tables.list(PENDING_PROJECTS, Key.EMPTY).stream().distinct().toList();
+  }
+
   /** Returns the first rescue notices that have yet to be copied to the catalog. */
   public List<RescueNotice> listQueuedRescueNotices(int limit) {
     return tables.listRange(

@@ -11,6 +11,7 @@ import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class NodeStore implements AutoCloseable {
   private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
   private final DiskPacer pacer;
   private final Maintenance maintenance;
+  private final PeriodicTask compaction;
 
   private NodeStore(Path directory, NodeResources resources) throws IOException {
     this.directory = directory;
@@ -37,6 +39,13 @@ public final class NodeStore implements AutoCloseable {
     this.pacer = new DiskPacer(resources, directory.resolve(DATABASE_DIRECTORY, "sync-probe"));
     this.maintenance =
         new Maintenance(resources, pacer, shards.values(), directory.resolve("last-scrub"));
+    this.compaction =
+        resources
+            .scheduler()
+            .repeat(
+                "backlog-compaction",
+                BacklogCompactor.CHECK_INTERVAL,
+                new BacklogCompactor(resources, shards.values())::compactIfDelivered);
   }
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
@@ -134,7 +143,10 @@ public final class NodeStore implements AutoCloseable {
   public void close() {
     maintenance.close();
     pacer.close();
+    // Only closing the database ends a running compaction.
+    compaction.interrupt();
     resources.database().close();
+    compaction.close();
   }
 
   private static void requireKnownFormat(Database database, Path root) throws IOException {

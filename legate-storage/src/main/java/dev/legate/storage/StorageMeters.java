@@ -24,12 +24,7 @@ record StorageMeters(
     AtomicInteger pendingProjects) {
   static StorageMeters register(MeterRegistry registry, Database database, Disk disk) {
     registry.gauge("legate.storage.disk.free.bytes", disk, value -> (double) value.getFreeBytes());
-    registry.gauge(
-        "legate.storage.database.bytes",
-        database,
-        value ->
-            (double) value.getProperty("rocksdb.total-sst-files-size")
-                + value.getProperty("rocksdb.total-blob-file-size"));
+    registry.gauge("legate.storage.database.bytes", database, Database::getSizeBytes);
     FunctionCounter.builder(
             "legate.storage.scanned.entries", database.scannedEntries(), LongAdder::doubleValue)
         .register(registry);

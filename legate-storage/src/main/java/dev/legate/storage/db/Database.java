@@ -16,6 +16,8 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
@@ -38,6 +40,7 @@ public final class Database implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
   private static final int READ_CACHE_SLOT_COUNT = 1 << 14;
 
+  private static final double DEFAULT_BLOB_AGE_CUTOFF = 0.25;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /** How far flushes and compactions lag behind the writes. */
@@ -62,6 +65,7 @@ public final class Database implements AutoCloseable {
   /** Outlives the process, because opening the database does not read every block. */
   private final Path corruptionMarker;
 
+  private volatile boolean compacting;
   private volatile boolean corrupt;
   private volatile boolean lastWriteFailed;
   private volatile boolean closed;
@@ -152,6 +156,9 @@ public final class Database implements AutoCloseable {
    * files in every compaction, so that a growing backlog cost quadratic time.
    */
   public void adjustBlobCollection() {
+    if (compacting) {
+      return;
+    }
     for (ColumnFamilyHandle family : families) {
       run(() -> {
         boolean due =
@@ -159,12 +166,40 @@ public final class Database implements AutoCloseable {
                 > rocks.getLongProperty(family, "rocksdb.live-blob-file-size");
         // Setting an option syncs a file.
         if (due != rocks.getOptions(family).enableBlobGarbageCollection()) {
-          rocks.setOptions(
-              family,
-              MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(due).build());
+          rocks.setOptions(family, createBlobOptions(due, DEFAULT_BLOB_AGE_CUTOFF));
         }
       });
     }
+  }
+
+  /** Rewrites the whole database without its deleted values. {@link #close} cancels it. */
+  public void compactAll() {
+    compacting = true;
+    try (CompactRangeOptions range =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      for (ColumnFamilyHandle family : families) {
+        run(() -> {
+          // One live value would otherwise keep its whole blob file.
+          rocks.setOptions(family, createBlobOptions(/* collects= */ true, /* ageCutoff= */ 1));
+          try {
+            rocks.compactRange(family, null, null, range);
+          } finally {
+            rocks.setOptions(
+                family, createBlobOptions(/* collects= */ false, DEFAULT_BLOB_AGE_CUTOFF));
+          }
+        });
+      }
+    } finally {
+      compacting = false;
+    }
+  }
+
+  /** Returns the size of the table and blob files. */
+  public long getSizeBytes() {
+    return getProperty("rocksdb.total-sst-files-size")
+        + getProperty("rocksdb.total-blob-file-size");
   }
 
   /** Returns a view in which each read sees the latest write. */
@@ -223,6 +258,7 @@ public final class Database implements AutoCloseable {
       return;
     }
     closed = true;
+    rocks.cancelAllBackgroundWork(/* wait= */ false);
     if (Uninterruptibles.tryLockUninterruptibly(openLock.asWriteLock(), CLOSE_TIMEOUT)) {
       latest.options.close();
       writeOptions.close();
@@ -293,6 +329,13 @@ public final class Database implements AutoCloseable {
       lastWriteFailed = true;
       throw e;
     }
+  }
+
+  private static MutableColumnFamilyOptions createBlobOptions(boolean collects, double ageCutoff) {
+    return MutableColumnFamilyOptions.builder()
+        .setEnableBlobGarbageCollection(collects)
+        .setBlobGarbageCollectionAgeCutoff(ageCutoff)
+        .build();
   }
 
   private static boolean isCorruption(RocksDBException failure) {

@@ -85,7 +85,8 @@ public final class PeriodicTask implements AutoCloseable {
     closeListener.accept(this);
   }
 
-  void interrupt() {
+  /** Like {@link #close}, without waiting. */
+  public void interrupt() {
     closed = true;
     thread.interrupt();
   }

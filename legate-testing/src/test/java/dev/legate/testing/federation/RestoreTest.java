@@ -1,7 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.client.StockGit;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
@@ -43,7 +43,9 @@ class RestoreTest {
         handedOver.moveLease(site, liveSite);
         TrackedBranch inLaterProject =
             new TrackedBranch(user, cluster.createProject(user), site.name() + "/topic");
-        inLaterProject.push(site); String uploadId = uploadLfsFile(site, user, main.project()); cluster.awaitConvergence();
+        inLaterProject.push(site);
+        String uploadId = uploadLfsFile(site, user, main.project());
+        cluster.awaitConvergence();
 
         try (ContinuousPushes pushes =
             new ContinuousPushes(List.of(liveSite), user, List.of(main.project()))) {
@@ -63,7 +65,8 @@ class RestoreTest {
           pushes.stopAndVerify(List.of(site));
         }
 
-        verifyMirror(site, user, main.project(), uploadId); assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
+        verifyMirror(site, user, main.project(), uploadId);
+        assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
         branches.addAll(List.of(handedOver, later, inLaterProject));
         branches.forEach(branch -> branch.push(site));
         branches.add(openReview(site, user, main.fork(site.name() + "/restored")));
@@ -158,24 +161,28 @@ class RestoreTest {
   }
 
   /** Returns the ID of a commit that only a review ref reaches. */
-private String uploadLfsFile(TestSite site, TestUser user, TestProject project) {
- StockGit git = StockGit.clone(directory.resolve("upload-" + site.name()), site.remoteUrl(user, project));
- git.run("lfs", "install", "--local"); git.run("lfs", "track", "asset.bin"); git.run("add", ".gitattributes");
- String commitId = git.commitFile("asset.bin", site.name(), "Add an asset");
- git.run("push", "origin", "HEAD:refs/for/main");
- return commitId;
-}
+  private String uploadLfsFile(TestSite site, TestUser user, TestProject project) {
+    StockGit git =
+        StockGit.clone(directory.resolve("upload-" + site.name()), site.remoteUrl(user, project));
+    git.run("lfs", "install", "--local");
+    git.run("lfs", "track", "asset.bin");
+    git.run("add", ".gitattributes");
+    String commitId = git.commitFile("asset.bin", site.name(), "Add an asset");
+    git.run("push", "origin", "HEAD:refs/for/main");
+    return commitId;
+  }
 
-private void verifyMirror(TestSite site, TestUser user, TestProject project, String uploadId) {
- StockGit git = StockGit.init(directory.resolve("mirror-" + site.name()), site.remoteUrl(user, project));
- git.run("lfs", "install", "--local");
- git.run("fetch", "origin", "refs/*:refs/remotes/origin/*");
- git.run("fsck", "--strict");
- git.run("checkout", uploadId);
- assertThat(git.directory().resolve("asset.bin")).hasContent(site.name());
-}
+  private void verifyMirror(TestSite site, TestUser user, TestProject project, String uploadId) {
+    StockGit git =
+        StockGit.init(directory.resolve("mirror-" + site.name()), site.remoteUrl(user, project));
+    git.run("lfs", "install", "--local");
+    git.run("fetch", "origin", "refs/*:refs/remotes/origin/*");
+    git.run("fsck", "--strict");
+    git.run("checkout", uploadId);
+    assertThat(git.directory().resolve("asset.bin")).hasContent(site.name());
+  }
 
-private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
+  private static TrackedBranch createMainBranch(TestCluster cluster, TestUser user) {
     TrackedBranch main = new TrackedBranch(user, cluster.createProject(user), "main");
     main.push(cluster.primary());
     cluster.awaitConvergence();
