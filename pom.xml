@@ -34,8 +34,6 @@
     <jte.version>3.2.5</jte.version>
     <micrometer.version>1.18.0</micrometer.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- RatisPatches sets private fields of this version. -->
-    <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
     <lucene.version>10.6.0</lucene.version>
   </properties>
@@ -183,11 +181,6 @@
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-compress</artifactId>
         <version>1.28.0</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-server</artifactId>
-        <version>${ratis.version}</version>
       </dependency>
       <dependency>
         <groupId>org.apache.sshd</groupId>

@@ -6,7 +6,6 @@
       <pattern>%d{HH:mm:ss.SSS} %-5level [%thread] %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
-  <logger name="org.apache.ratis" level="WARN"/>
   <root level="INFO">
     <appender-ref ref="file"/>
   </root>

@@ -1,7 +1,6 @@
 package dev.legate.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -13,7 +12,8 @@ import dev.legate.cluster.proto.StoredGenerations;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
-import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,10 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
-import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,21 +205,21 @@ class RecoveryTest {
   @Test
   void bothOtherNodesRetainTheEntriesAfterASnapshotUntilItsReceiverHasThem() throws IOException {
     stopCAndPurgeLogs();
-    site.start("c");
-    Counter snapshotCount = site.getMeters("c").counter("legate.cluster.snapshots.installed");
-    String injectionPoint = "RaftServerImpl.appendEntries";
-    CodeInjectionForTesting.put(
-        injectionPoint,
-        (node, _, _) -> {
-          checkState(
-              !node.toString().equals("c") || snapshotCount.count() == 0, "c takes no entries");
-          return true;
-        });
+    // Until this directory is deleted, c cannot reopen its log, and so takes no entries.
+    Path unreadableFile = site.getDataDirectory("c").resolve("raft/shard-1/lost-members");
+    String counterName = "legate.cluster.snapshots.installed";
+    MeterRegistry meters = new SimpleMeterRegistry();
+    meters
+        .config()
+        .onMeterAdded(meter ->
+            checkState(
+                !meter.getId().getName().equals(counterName) || unreadableFile.toFile().mkdir()));
+    site.start("c", meters, _ -> {});
     List<Path> segments;
     try {
       TestSite.waitUntil(() -> {
         writeFiller(1);
-        return snapshotCount.count() > 0;
+        return Files.exists(unreadableFile);
       });
       writeFiller(10);
       segments =
@@ -239,11 +235,11 @@ class RecoveryTest {
             return segments.stream().allMatch(Files::exists);
           });
     } finally {
-      CodeInjectionForTesting.remove(injectionPoint);
+      Files.deleteIfExists(unreadableFile);
     }
 
     assertNodesRead("new", "c");
-    assertThat(snapshotCount.count()).isEqualTo(1);
+    assertThat(meters.counter(counterName).count()).isEqualTo(1);
     TestSite.waitUntil(() -> {
       writeFiller(1);
       return segments.stream().noneMatch(Files::exists);
@@ -272,30 +268,6 @@ class RecoveryTest {
     site.start("b", "c");
 
     assertNodesRead("new", "a", "b", "c");
-  }
-
-  @Test
-  void logStaysOpenWhileItsWorkerIsBlocked() throws Exception {
-    String injectionPoint = "SegmentedRaftLogWorker.runWorker";
-    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
-    site.stop("c");
-    CodeInjectionForTesting.put(injectionPoint, (_, _, _) -> unblocked.join());
-    try {
-      site.start("c");
-      TestSite.waitUntil(() -> unblocked.getNumberOfDependents() > 0);
-      Future<?> stop = CompletableFuture.runAsync(() -> site.stop("c"));
-
-      // Unpatched, Ratis frees the worker's buffer and returns after 3 s.
-      assertThatThrownBy(() -> stop.get(5, SECONDS)).isInstanceOf(TimeoutException.class);
-      unblocked.complete(true);
-      stop.get();
-    } finally {
-      CodeInjectionForTesting.remove(injectionPoint);
-      unblocked.complete(true);
-    }
-    site.start("c");
-
-    assertNodesRead("old", "c");
   }
 
   @Test

@@ -183,21 +183,24 @@ final class TestSite implements AutoCloseable {
 
   void start(Consumer<ClusterNode> configure, String... nodes) throws IOException {
     for (String node : nodes) {
-      NodeStore store = openStore(node);
-      MeterRegistry meters = new SimpleMeterRegistry();
-      ClusterNode cluster;
-      try {
-        cluster =
-            ClusterNode.open(
-                settings.get(node), config, store, Scheduler.withSystemClock(), meters);
-      } catch (IOException | RuntimeException e) {
-        store.close();
-        throw e;
-      }
-      configure.accept(cluster);
-      cluster.start();
-      running.put(node, new RunningNode(cluster, store, meters));
+      start(node, new SimpleMeterRegistry(), configure);
     }
+  }
+
+  void start(String node, MeterRegistry meters, Consumer<ClusterNode> configure)
+      throws IOException {
+    NodeStore store = openStore(node);
+    ClusterNode cluster;
+    try {
+      cluster =
+          ClusterNode.open(settings.get(node), config, store, Scheduler.withSystemClock(), meters);
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    configure.accept(cluster);
+    cluster.start();
+    running.put(node, new RunningNode(cluster, store, meters));
   }
 
   /** Stops the nodes without a handover of leadership. */

@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * Pings the other nodes of the site, and compares this node with them. No safety rule relies on it.
  */
 public final class HealthMonitor implements AutoCloseable {
+  public static final Duration PING_INTERVAL = Duration.ofMillis(100);
+
   private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
-  private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration DISK_PROBE_INTERVAL = Duration.ofMillis(250);
   private static final Duration WARM_UP_TIME = Duration.ofSeconds(90);
 
@@ -46,11 +47,13 @@ public final class HealthMonitor implements AutoCloseable {
   private final Stopwatch sinceLastRound = Stopwatch.createUnstarted();
   private long roundCount;
 
+  /** Calls {@code roundListener} after each round of pings, on the same thread. */
   public HealthMonitor(
       String self,
       Path probeFile,
       Supplier<List<NodeAddress>> nodes,
       Function<String, CompletableFuture<NodeHealth>> ping,
+      Runnable roundListener,
       Scheduler scheduler) {
     this.self = self;
     this.nodes = nodes;
@@ -59,7 +62,13 @@ public final class HealthMonitor implements AutoCloseable {
     policy = new WithdrawalPolicy(self);
     tasks =
         List.of(
-            scheduler.createTask("peer-pings", PING_INTERVAL, this::runRound),
+            scheduler.createTask(
+                "peer-pings",
+                PING_INTERVAL,
+                () -> {
+                  runRound();
+                  roundListener.run();
+                }),
             scheduler.createTask("disk-probe", DISK_PROBE_INTERVAL, disk::measureWrite));
   }
 

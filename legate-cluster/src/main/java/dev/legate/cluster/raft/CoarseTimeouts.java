@@ -1,7 +1,5 @@
 package dev.legate.cluster.raft;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
@@ -25,11 +23,10 @@ final class CoarseTimeouts implements AutoCloseable {
 
   private final Queue<Timeout<?>> timeouts = new ConcurrentLinkedQueue<>();
   private final PeriodicTask task;
-  private final RetainedSignal signal = new RetainedSignal();
   private volatile boolean closed;
 
   CoarseTimeouts(Scheduler scheduler) {
-    task = scheduler.createTask("raft-timeouts", CHECK_INTERVAL, this::runCheck);
+    task = scheduler.createTask("raft-timeouts", MemberRunner.IDLE_INTERVAL, this::checkUntilEmpty);
   }
 
   void start() {
@@ -41,7 +38,7 @@ final class CoarseTimeouts implements AutoCloseable {
       CompletableFuture<T> future, Deadline deadline, T fallback) {
     if (!future.isDone()) {
       timeouts.add(new Timeout<>(future, deadline, fallback));
-      signal.signal();
+      task.signal();
       if (closed) {
         expireTimeouts();
       }
@@ -56,10 +53,10 @@ final class CoarseTimeouts implements AutoCloseable {
     expireTimeouts();
   }
 
-  private void runCheck() throws InterruptedException {
-    expireTimeouts();
-    while (timeouts.isEmpty()) {
-      signal.await(1, MINUTES);
+  private void checkUntilEmpty() throws InterruptedException {
+    while (!timeouts.isEmpty()) {
+      Thread.sleep(CHECK_INTERVAL);
+      expireTimeouts();
     }
   }
 

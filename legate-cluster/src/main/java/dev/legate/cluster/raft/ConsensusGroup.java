@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ProposalReply;
@@ -12,13 +13,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group. */
 public interface ConsensusGroup extends AutoCloseable {
-  MemberStatus getStatus() throws IOException;
+  MemberStatus getStatus();
 
   /**
    * Replicates and applies one entry, if this member is the leader. The result has no timeout, and
    * completes on the applying thread.
    */
-  CompletableFuture<ProposalReply> propose(byte[] content);
+  CompletableFuture<ProposalReply> propose(ByteString content);
 
   /**
    * Returns applied entries that follow {@code position}, or empty if the log does not hold that
@@ -35,7 +36,7 @@ public interface ConsensusGroup extends AutoCloseable {
   void startDraining();
 
   /** Drops entries up to {@code index}, whose effects must be durable elsewhere on this node. */
-  void purgeLog(long index);
+  void purgeLog(long index) throws IOException;
 
   /** Returns what this member is waiting for before it votes, or empty once it has recovered. */
   Optional<String> describeRecovery();

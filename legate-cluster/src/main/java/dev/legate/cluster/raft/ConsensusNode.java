@@ -4,13 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.MessageLite;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.health.HealthMonitor;
+import dev.legate.cluster.proto.AppendRequest;
+import dev.legate.cluster.proto.LeaderNotice;
 import dev.legate.cluster.proto.MemberStatus;
-import dev.legate.cluster.proto.NodeHealth;
+import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.ProposalReply;
+import dev.legate.cluster.proto.VoteRequest;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
@@ -54,11 +60,11 @@ public final class ConsensusNode implements AutoCloseable {
   private final PeerServer server;
   private final CoarseTimeouts timeouts;
   private final ElectionTimeout electionTimeout;
-  private final HeartbeatTicker ticker;
+  private final Heartbeats heartbeats;
   private final DiskGenerations generations;
   private final Scheduler scheduler;
   private final PeriodicTask generationTask;
-  private final Map<Integer, RatisGroup> groups = new ConcurrentHashMap<>();
+  private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
   private final Map<Member, SharedCall<Optional<MemberStatus>>> statusCalls =
       new ConcurrentHashMap<>();
   // Bounded by its users: a fixed number of tasks for each shard and peer. Idle threads exit.
@@ -80,15 +86,16 @@ public final class ConsensusNode implements AutoCloseable {
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, executor, peers::findAddress);
+    heartbeats = new Heartbeats(nodeName(), groups, electionTimeout);
     health =
         new HealthMonitor(
             nodeName(),
             GroupDirectory.resolveParent(settings.dataDirectory()).resolve("disk-probe"),
             peers::listNodes,
-            this::sendPing,
+            node -> heartbeats.pingNode(node, client),
+            this::runTick,
             scheduler);
     router = new PeerRouter(client, health);
-    ticker = new HeartbeatTicker(groups.values(), electionTimeout, scheduler);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
   }
 
@@ -96,7 +103,6 @@ public final class ConsensusNode implements AutoCloseable {
     client.start();
     server.start(new InetSocketAddress(settings.bindHost(), settings.self().raftPort()));
     generationTask.start();
-    ticker.start();
     timeouts.start();
   }
 
@@ -141,9 +147,9 @@ public final class ConsensusNode implements AutoCloseable {
   /** Starts this node's member, in recovery. The group's directory must exist. */
   public ConsensusGroup openGroup(int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
-    RatisGroup group = new RatisGroup(this, groupId, applier, preferredLeader);
+    RaftGroup group = new RaftGroup(this, groupId, applier, preferredLeader);
     groups.put(groupId, group);
-    group.startMonitor();
+    group.start();
     return group;
   }
 
@@ -157,7 +163,6 @@ public final class ConsensusNode implements AutoCloseable {
     server.close();
     client.close();
     health.close();
-    ticker.close();
     timeouts.close();
     generationTask.close();
   }
@@ -204,13 +209,13 @@ public final class ConsensusNode implements AutoCloseable {
     return router;
   }
 
-  Optional<RatisGroup> findGroup(int groupId) {
+  Optional<RaftGroup> findGroup(int groupId) {
     return Optional.ofNullable(groups.get(groupId));
   }
 
   /** Returns false if this node's copy of the group belongs to another lineage. */
   boolean acceptsLineage(int groupId, long lineage) {
-    RatisGroup group = groups.get(groupId);
+    RaftGroup group = groups.get(groupId);
     if (group != null) {
       return group.lineage() == lineage;
     }
@@ -224,12 +229,10 @@ public final class ConsensusNode implements AutoCloseable {
 
   /** Passes a commit index from a leader's reply to this node's member, if there is one. */
   void recordCommit(int groupId, long lineage, long term, long index) {
-    findGroup(groupId)
-        .filter(group -> group.lineage() == lineage)
-        .ifPresent(group -> group.endpoint().commitLearner().recordCommit(term, index));
+    findGroup(groupId).ifPresent(group -> group.receiver().receiveCommit(lineage, term, index));
   }
 
-  void removeGroup(int groupId, RatisGroup group) {
+  void removeGroup(int groupId, RaftGroup group) {
     groups.remove(groupId, group);
   }
 
@@ -263,16 +266,14 @@ public final class ConsensusNode implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<NodeHealth> sendPing(String node) {
-    return client
-        .startCall(node, new PeerRequest(PeerRequest.Operation.PING, 0), CALL_TIMEOUT, () -> false)
-        .thenApply(reply -> PeerReply.parseContent(NodeHealth.parser(), reply));
+  private void runTick() {
+    heartbeats.runTick(health, router);
   }
 
   private void exchangeGenerations() throws IOException {
     if (!groups.isEmpty()) {
-      groups.values().forEach(RatisGroup::requestGenerations);
-      generations.advanceGenerations(Maps.filterValues(groups, RatisGroup::isRecovered).keySet());
+      groups.values().forEach(RaftGroup::requestGenerations);
+      generations.advanceGenerations(Maps.filterValues(groups, RaftGroup::isRecovered).keySet());
     }
   }
 
@@ -283,22 +284,35 @@ public final class ConsensusNode implements AutoCloseable {
           "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }
     int groupId = request.groupId();
+    ByteString content = request.content();
     return switch (request.operation()) {
-      case GET_STATUS -> completedFuture(getLocalStatus(groupId).toByteArray());
-      case PING -> completedFuture(health.getOwnHealth().toByteArray());
+      case GET_STATUS -> encodeReply(getLocalStatus(groupId));
+      case PING ->
+          encodeReply(heartbeats.answerPing(NodePing.parseFrom(content), health.getOwnHealth()));
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->
-          getGroup(groupId)
-              .propose(request.content().toByteArray())
-              .thenApply(ProposalReply::toByteArray);
-      case APPEND_ENTRIES -> getGroup(groupId).endpoint().receiveEntries(request.content());
+          getGroup(groupId).receiveProposal(content).thenApply(ProposalReply::toByteArray);
+      case APPEND_ENTRIES -> {
+        // The entries share the bytes of the request.
+        CodedInputStream input = content.newCodedInput();
+        input.enableAliasing(true);
+        yield encodeReply(
+            getGroup(groupId).receiver().receiveAppend(AppendRequest.parseFrom(input)));
+      }
       case REQUEST_VOTE ->
-          completedFuture(getGroup(groupId).endpoint().receiveVoteRequest(request.content()));
+          encodeReply(
+              getGroup(groupId).receiver().receiveVoteRequest(VoteRequest.parseFrom(content)));
       case START_ELECTION ->
-          completedFuture(getGroup(groupId).endpoint().receiveElectionRequest(request.content()));
+          encodeReply(
+              getGroup(groupId).receiver().receiveElectionRequest(LeaderNotice.parseFrom(content)));
       case REQUIRE_SNAPSHOT ->
-          completedFuture(getGroup(groupId).endpoint().receiveSnapshotNotice(request.content()));
+          encodeReply(
+              getGroup(groupId).receiver().receiveSnapshotNotice(LeaderNotice.parseFrom(content)));
     };
+  }
+
+  private static CompletableFuture<byte[]> encodeReply(MessageLite reply) {
+    return completedFuture(reply.toByteArray());
   }
 
   private MemberStatus getLocalStatus(int groupId) throws IOException {
@@ -313,7 +327,7 @@ public final class ConsensusNode implements AutoCloseable {
     return getGroup(groupId).getStatus();
   }
 
-  private RatisGroup getGroup(int groupId) throws IOException {
+  private RaftGroup getGroup(int groupId) throws IOException {
     return findGroup(groupId)
         .orElseThrow(() -> new IOException("shard " + groupId + " is not open"));
   }

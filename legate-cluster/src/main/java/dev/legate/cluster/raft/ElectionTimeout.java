@@ -39,10 +39,6 @@ final class ElectionTimeout {
     return minimum;
   }
 
-  Duration getHeartbeatInterval() {
-    return minimum.dividedBy(3);
-  }
-
   /** Records how late a thread woke up, or a message of a live member arrived. */
   void recordDelay(long delayNanos) {
     // A longer delay is an outage, which no timeout should cover.

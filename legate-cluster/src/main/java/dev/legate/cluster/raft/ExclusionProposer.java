@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,30 +18,21 @@ final class ExclusionProposer {
 
   private final ConsensusNode consensus;
   private final int groupId;
-  private final ConsensusGroup group;
+  private final MemberRunner runner;
   private final LogApplier applier;
-  private final RaftServer.Division division;
-  private final Duration checkInterval;
+  private final Duration pollDelay;
 
   /** Counting intervals, unlike reading a clock, does not mistake a paused process for silence. */
   private final Map<String, Duration> silences = new ConcurrentHashMap<>();
 
   private final Set<String> answeredMembers = ConcurrentHashMap.newKeySet();
-  private volatile boolean changingMembers;
 
-  ExclusionProposer(
-      ConsensusNode consensus,
-      int groupId,
-      ConsensusGroup group,
-      LogApplier applier,
-      RaftServer.Division division,
-      Duration checkInterval) {
+  ExclusionProposer(ConsensusNode consensus, int groupId, MemberRunner runner, LogApplier applier) {
     this.consensus = consensus;
     this.groupId = groupId;
-    this.group = group;
+    this.runner = runner;
     this.applier = applier;
-    this.division = division;
-    this.checkInterval = checkInterval;
+    pollDelay = consensus.config().exclusionDelay().dividedBy(5);
   }
 
   void recordAnswer(MemberStatus status) {
@@ -50,91 +40,86 @@ final class ExclusionProposer {
     silences.remove(status.getNode());
   }
 
-  /** Must be called once in each check interval, on followers too. */
-  void checkMembers(MemberStatus own) throws IOException {
-    silences.keySet().retainAll(own.getMembersList());
-    for (String member : own.getMembersList()) {
-      if (!member.equals(own.getNode())) {
-        silences.merge(member, checkInterval, Duration::plus);
+  /** Throws unless {@code members} could commit the end of the exclusion {@code current}. */
+  static void requireMajority(List<String> members, Exclusion current) throws IOException {
+    if (!hasMajorityWithout(members, current.getMember())) {
+      throw new IOException(
+          "%s have no majority while %s is excluded".formatted(members, current.getMember()));
+    }
+  }
+
+  /** Must be called once in each tick, on followers too. */
+  void checkMembers(MemberState own) {
+    silences.keySet().retainAll(own.membership().members());
+    boolean settled = own.exclusion().getPhase() == Exclusion.Phase.INCLUDED;
+    for (String member : own.membership().members()) {
+      if (!member.equals(consensus.nodeName())) {
+        silences.merge(member, Heartbeats.TICK_INTERVAL, Duration::plus);
       }
-      if (own.getLeading() && !isAnswering(member)) {
+      if (own.leading() && !isAnswering(member)) {
+        settled = false;
         consensus.requestStatus(member, groupId, this::recordAnswer);
       }
     }
-    if (findNextPhase(own).isPresent()) {
-      // Ratis holds this monitor to change its role and to append, so the status stays true.
-      synchronized (division) {
-        findNextPhase(group.getStatus()).ifPresent(this::proposePhase);
-      }
+    if (own.leading() && !settled) {
+      // Within a step, the state stays true.
+      runner.runStep(member ->
+          member
+              .findLeadership()
+              .ifPresent(leadership ->
+                  findNextPhase(runner.getState(), leadership)
+                      .ifPresent(next -> proposePhase(next, leadership))));
     }
   }
 
-  /**
-   * Suspends proposals, unless {@code members} could not commit the end of the present exclusion.
-   */
-  void beginMemberChange(List<String> members) throws IOException {
-    synchronized (division) {
-      String excluded = group.getStatus().getExclusion().getMember();
-      if (!hasMajorityWithout(members, excluded)) {
-        throw new IOException(
-            "%s have no majority while %s is excluded".formatted(members, excluded));
-      }
-      changingMembers = true;
-    }
-  }
-
-  void endMemberChange() {
-    changingMembers = false;
-  }
-
-  private Optional<Exclusion> findNextPhase(MemberStatus own) {
-    Exclusion current = own.getExclusion();
+  private Optional<Exclusion> findNextPhase(MemberState own, Leadership leadership) {
+    Exclusion current = own.exclusion();
     // An entry of this term, and the previous phase, must have committed.
-    if (!own.getLeading() || !current.equals(applier.getExclusion())) {
+    if (!own.leading() || !current.equals(applier.getExclusion())) {
       return Optional.empty();
     }
     Optional<String> subject =
         switch (current.getPhase()) {
-          case INCLUDED -> findMemberToExclude(own);
+          case INCLUDED -> findMemberToExclude(own).filter(_ -> !leadership.hasStagedMembers());
           case CONFIRMED ->
               Optional.of(current.getMember())
                   .filter(member ->
-                      !own.getMembersList().contains(member)
+                      !own.membership().members().contains(member)
                           || (answeredMembers.contains(member) && isAnswering(member)));
           case EXCLUDED, REVOKED, UNRECOGNIZED -> Optional.of(current.getMember());
         };
     return subject.map(found -> ExclusionRules.createNextPhase(current, found));
   }
 
-  private Optional<String> findMemberToExclude(MemberStatus own) {
+  private Optional<String> findMemberToExclude(MemberState own) {
     List<String> silent =
-        own.getMembersList().stream().filter(member -> !isAnswering(member)).toList();
-    if (silent.size() != 1 || changingMembers || !Quorums.hasSettledMembership(own)) {
+        own.membership().members().stream().filter(member -> !isAnswering(member)).toList();
+    if (silent.size() != 1 || own.membership().isJoint() || !own.membershipCommitted()) {
       return Optional.empty();
     }
     return Optional.of(silent.getFirst())
         .filter(member -> getSilence(member).compareTo(consensus.config().exclusionDelay()) >= 0)
-        .filter(member -> hasMajorityWithout(own.getMembersList(), member));
+        .filter(member -> hasMajorityWithout(own.membership().members(), member));
   }
 
   private boolean isAnswering(String member) {
-    return getSilence(member).compareTo(consensus.config().exclusionDelay().dividedBy(5)) <= 0;
+    return getSilence(member).compareTo(pollDelay) <= 0;
   }
 
   private Duration getSilence(String member) {
-    return silences.getOrDefault(member, Duration.ZERO).minus(checkInterval);
+    return silences.getOrDefault(member, Duration.ZERO).minus(Heartbeats.TICK_INTERVAL);
   }
 
   private static boolean hasMajorityWithout(List<String> members, String excluded) {
     return Quorums.isMajority(members, member -> !member.equals(excluded));
   }
 
-  private void proposePhase(Exclusion next) {
+  private void proposePhase(Exclusion next, Leadership leadership) {
     logger.info(
         "Shard {}: proposing the exclusion phase {} {}",
         groupId,
         next.getPhase(),
         next.getMember());
-    var _ = group.propose(ExclusionLog.encodeEntry(next));
+    var _ = leadership.propose(RaftLog.encodeExclusion(next));
   }
 }

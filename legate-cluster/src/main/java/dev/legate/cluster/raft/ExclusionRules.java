@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import dev.legate.cluster.proto.Exclusion;
+import java.util.List;
 import java.util.Optional;
 
 /** What a member may do, given the last {@link Exclusion} in its log, committed or not. */
@@ -27,6 +28,18 @@ final class ExclusionRules {
     return permitsEntries(current, voter)
         && (!current.getMember().equals(candidate)
             || current.getPhase() == Exclusion.Phase.REVOKED);
+  }
+
+  /**
+   * Returns the votes that {@code candidate} needs besides a quorum. A voter that forgets its vote
+   * asks only members about it, so a candidate that is none cannot be the witness.
+   */
+  static List<String> listRequiredVoters(
+      Exclusion current, List<String> members, String candidate) {
+    String skippable = findSkippableMember(current).orElse("");
+    return members.contains(candidate)
+        ? List.of()
+        : members.stream().filter(member -> !member.equals(skippable)).toList();
   }
 
   /**

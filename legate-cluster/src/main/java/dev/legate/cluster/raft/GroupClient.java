@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.proto.MemberStatus;
@@ -66,9 +67,7 @@ public final class GroupClient {
    * Returns the status of a leader that a quorum confirmed after this call began, or empty at the
    * deadline. Its term and commit index are the read index of a linearizable read.
    *
-   * <p>A member needs one round trip, because it counts towards the quorum itself. Ratis's own read
-   * index is not used: it skips the confirmation while the commit index is unchanged, so a deposed
-   * leader would answer with old data.
+   * <p>A member needs one round trip, because it counts towards the quorum itself.
    */
   public Optional<MemberStatus> confirmLeader(Deadline deadline) {
     try {
@@ -145,7 +144,7 @@ public final class GroupClient {
     return findLeader()
         .filter(_ -> !deadline.isExpired())
         .map(leader -> proposeTo(leader, content, deadline))
-        .orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED))
+        .orElseGet(() -> completedFuture(Proposals.NOT_ACCEPTED))
         .thenCompose(reply ->
             reply.getOutcome() == ProposalReply.Outcome.COMMITTED
                 ? completedFuture(reply)
@@ -171,11 +170,9 @@ public final class GroupClient {
   private CompletableFuture<ProposalReply> proposeTo(
       String leader, byte[] content, Deadline deadline) {
     if (leader.equals(consensus.nodeName())) {
-      // Not on the caller's thread: an interrupt would close the log, and a virtual thread could
-      // wait for a carrier while it holds Ratis's locks.
-      CompletableFuture<ProposalReply> reply =
-          completedFuture(content).thenComposeAsync(this::proposeLocally, consensus.executor());
-      return consensus.timeouts().completeAtDeadline(reply, deadline, RatisGroup.UNKNOWN);
+      return consensus
+          .timeouts()
+          .completeAtDeadline(proposeLocally(content), deadline, Proposals.UNKNOWN);
     }
     PeerRequest request = new PeerRequest(PeerRequest.Operation.PROPOSE, groupId, content);
     Duration timeout = Comparators.min(deadline.getRemaining(), ConsensusNode.CALL_TIMEOUT);
@@ -192,16 +189,16 @@ public final class GroupClient {
         .exceptionally(failure -> {
           logger.debug("Proposal to {} was interrupted: groupId={}", leader, groupId, failure);
           return failure.getCause() instanceof PeerClient.NotSentException
-              ? RatisGroup.NOT_ACCEPTED
-              : RatisGroup.UNKNOWN;
+              ? Proposals.NOT_ACCEPTED
+              : Proposals.UNKNOWN;
         });
   }
 
   private CompletableFuture<ProposalReply> proposeLocally(byte[] content) {
     return consensus
         .findGroup(groupId)
-        .map(group -> group.propose(content))
-        .orElseGet(() -> completedFuture(RatisGroup.NOT_ACCEPTED));
+        .map(group -> group.propose(UnsafeByteOperations.unsafeWrap(content)))
+        .orElseGet(() -> completedFuture(Proposals.NOT_ACCEPTED));
   }
 
   private boolean isReplaced(String leader) {
@@ -226,7 +223,7 @@ public final class GroupClient {
   }
 
   private Optional<String> findLeaderOfLocalMember() {
-    return consensus.findGroup(groupId).flatMap(RatisGroup::findLeader);
+    return consensus.findGroup(groupId).flatMap(RaftGroup::findLeader);
   }
 
   /** Asks the one peer whose status probably confirms a leader together with the local member's. */

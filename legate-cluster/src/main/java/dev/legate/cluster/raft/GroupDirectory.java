@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.io.Disk;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -20,8 +20,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The files of one group's member: Ratis's storage, the members with which it was created, and a
- * marker that its log has been complete. Creation and deletion are atomic.
+ * The files of one group's member: its log, its ballot, its membership, and a marker that its log
+ * has been complete. Creation and deletion are atomic.
  */
 public final class GroupDirectory {
   /** The lineage of a group that has never been restored or recovered by force. */
@@ -30,6 +30,7 @@ public final class GroupDirectory {
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
   private static final String MEMBERS_FILE = "initial-members";
   private static final String TERM_FILE = "raft-meta";
+  private static final String MEMBERSHIP_FILE = TERM_FILE + ".conf";
   private static final String LINEAGE_FILE = "lineage";
   private static final String LOST_MEMBERS_FILE = "lost-members";
   private static final String HISTORY_MARKER = "has-history";
@@ -116,35 +117,51 @@ public final class GroupDirectory {
     }
   }
 
-  /** Repairs what a crash or a full disk left behind, and returns the log. */
+  /** Repairs what a crash left behind, and returns the log. */
   LogSegments prepareLog(LogPosition applied) throws IOException {
     LogSegments segments =
         new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
     segments.prepare(applied);
-    // When a write fails, Ratis still replaces its term or membership file with the empty new one.
-    // The membership is then in the log, and RecoveryGuard makes up for the forgotten vote.
-    for (Path file : Disk.listDirectory(segments.directory())) {
-      if (!file.getFileName().toString().startsWith("log_") && Files.size(file) == 0) {
-        Files.delete(file);
-      }
-    }
-    if (readTerm(segments.directory()) < applied.term()) {
-      writeTerm(segments.directory(), Math.max(applied.term(), segments.readLastTerm()));
-    }
     return segments;
   }
 
-  Path root() {
-    return root;
+  int groupId() {
+    return groupId;
+  }
+
+  /** {@link RecoveryGuard} makes up for a file that is missing or empty. */
+  Ballot readBallot() throws IOException {
+    Properties properties = new Properties();
+    properties.load(new ByteArrayInputStream(readLogFile(TERM_FILE)));
+    return new Ballot(
+        Long.parseLong(properties.getProperty("term", "0")),
+        properties.getProperty("votedFor", ""));
+  }
+
+  void writeBallot(Ballot ballot) throws IOException {
+    writeBallot(resolveLogFile(TERM_FILE), ballot);
+  }
+
+  private static void writeBallot(Path file, Ballot ballot) throws IOException {
+    DurableFiles.write(
+        file,
+        ("term=" + ballot.term() + "\nvotedFor=" + ballot.candidate() + "\n").getBytes(UTF_8));
+  }
+
+  /** Returns the membership that holds unless the log has a later one. */
+  Membership readMembership() throws IOException {
+    RaftEntry stored = RaftEntry.parseFrom(readLogFile(MEMBERSHIP_FILE));
+    return stored.hasMembership()
+        ? Membership.decode(stored.getMembership())
+        : new Membership(readInitialMembers(), List.of());
+  }
+
+  void writeMembership(RaftEntry entry) throws IOException {
+    DurableFiles.write(resolveLogFile(MEMBERSHIP_FILE), entry.toByteArray());
   }
 
   long readLineage() throws IOException {
     return Long.parseLong(Files.readString(root.resolve(LINEAGE_FILE)));
-  }
-
-  /** Includes the lineage, so Ratis itself rejects messages from another one. */
-  UUID getUuid(long lineage) {
-    return new UUID(lineage, groupId);
   }
 
   public List<String> readInitialMembers() throws IOException {
@@ -174,20 +191,14 @@ public final class GroupDirectory {
     DurableFiles.write(base.resolve(MEMBERS_FILE), String.join("\n", members).getBytes(UTF_8));
   }
 
-  /** Returns -1 if the file is missing. */
-  private static long readTerm(Path logDirectory) throws IOException {
-    Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(logDirectory.resolve(TERM_FILE))) {
-      properties.load(reader);
-    } catch (NoSuchFileException e) {
-      return -1;
-    }
-    return Long.parseLong(properties.getProperty("term", "-1"));
+  /** Returns no bytes if the file is missing. */
+  private byte[] readLogFile(String name) throws IOException {
+    Path file = resolveLogFile(name);
+    return Files.notExists(file) ? new byte[0] : Files.readAllBytes(file);
   }
 
-  private static void writeTerm(Path logDirectory, long term) throws IOException {
-    DurableFiles.write(
-        logDirectory.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+  private Path resolveLogFile(String name) throws IOException {
+    return resolveLogDirectory(root, readLineage()).resolve(name);
   }
 
   private void clearHistory() throws IOException {
@@ -196,7 +207,7 @@ public final class GroupDirectory {
   }
 
   private Path resolveLogDirectory(Path base, long lineage) {
-    return base.resolve(getUuid(lineage).toString()).resolve("current");
+    return base.resolve(new UUID(lineage, groupId).toString()).resolve("current");
   }
 
   private void create(long lineage, List<String> members, LogPosition position, boolean hasHistory)
@@ -205,8 +216,7 @@ public final class GroupDirectory {
     delete();
     Path logDirectory = resolveLogDirectory(temporary, lineage);
     DurableFiles.createDirectories(logDirectory);
-    // Ratis would start at term 0, below that of the applied entries.
-    writeTerm(logDirectory, position.term());
+    writeBallot(logDirectory.resolve(TERM_FILE), new Ballot(position.term(), ""));
     writeMembers(temporary, members);
     DurableFiles.write(temporary.resolve(LINEAGE_FILE), Long.toString(lineage).getBytes(UTF_8));
     if (hasHistory) {

@@ -23,19 +23,16 @@ final class LeaderContact {
     timeout = consensus.electionTimeout();
   }
 
-  /** Measures the delay of a request from the leader of {@code term}. */
-  void recordRequest(long term) {
+  /** Records a message from the leader of {@code term}, and measures its delay. */
+  void recordContact(String leader, long term) {
     Contact contact = latest;
     if (contact != null && contact.term() > term) {
       contact = latestOfPreviousTerm;
     }
     if (contact != null && contact.term() == term) {
       timeout.recordDelay(
-          System.nanoTime() - contact.nanoTime() - timeout.getHeartbeatInterval().toNanos());
+          System.nanoTime() - contact.nanoTime() - Heartbeats.TICK_INTERVAL.toNanos());
     }
-  }
-
-  void recordReply(String leader, long term) {
     Contact previous = latest;
     if (previous != null && previous.term() < term) {
       latestOfPreviousTerm = previous;
@@ -58,7 +55,7 @@ final class LeaderContact {
             .requestStatus(contact.leader(), groupId)
             .thenApply(status ->
                 status.filter(found -> found.getLeader().equals(contact.leader())).isPresent())
-            .completeOnTimeout(true, timeout.getHeartbeatInterval().toNanos(), NANOSECONDS)
+            .completeOnTimeout(true, Heartbeats.TICK_INTERVAL.toNanos(), NANOSECONDS)
             .join()
         && !lostAt.isExpired();
   }

@@ -1,26 +1,17 @@
 package dev.legate.cluster.raft;
 
-import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
-import com.google.protobuf.CodedOutputStream;
 import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,34 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 final class LogSegments {
   private static final Logger logger = LoggerFactory.getLogger(LogSegments.class);
-  private static final Pattern SEGMENT_NAME =
-      Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
-  private static final int SEGMENT_HEADER_BYTES = 8;
-
-  private record Segment(Path path, long startIndex, Optional<Long> endIndex) {
-    static Optional<Segment> parse(Path path) {
-      Matcher name = SEGMENT_NAME.matcher(path.getFileName().toString());
-      return name.matches()
-          ? Optional.of(
-              new Segment(
-                  path,
-                  Long.parseLong(name.group(1)),
-                  Optional.ofNullable(name.group(2)).map(Long::valueOf)))
-          : Optional.empty();
-    }
-
-    boolean isOpen() {
-      return endIndex.isEmpty();
-    }
-  }
 
   /** Records, before it happens, that entries which may have been acknowledged are dropped. */
   interface LossRecorder {
     void recordLoss() throws IOException;
   }
-
-  /** The entries of a segment up to its end, or up to the first damaged one. */
-  private record Contents(List<LogEntryProto> entries, boolean damaged) {}
 
   private final Path directory;
   private final LossRecorder lossRecorder;
@@ -73,8 +41,19 @@ final class LogSegments {
     return directory;
   }
 
-  Optional<Path> findOpenSegment() throws IOException {
-    return listSegments().stream().filter(segment -> segment.isOpen()).map(Segment::path).findAny();
+  /** Opens the prepared log, and passes all of its entries to {@code visitor}. */
+  LogStore openStore(LogPosition applied, long targetSegmentBytes, Consumer<RaftEntry> visitor)
+      throws IOException {
+    LogStore store = new LogStore(directory, targetSegmentBytes);
+    try {
+      for (Segment segment : listSegments()) {
+        store.loadSegment(segment, visitor);
+      }
+    } catch (IOException e) {
+      discardDamaged(applied);
+      throw new IOException("Cannot open the Raft log in " + directory, e);
+    }
+    return store;
   }
 
   /** Makes the log durable, and a gap-free continuation of the state at {@code applied}. */
@@ -112,7 +91,7 @@ final class LogSegments {
     List<Segment> segments = listSegments();
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
-      Contents contents = readSegment(segment);
+      SegmentFormat.Contents contents = segment.readContents();
       long nextIndex = segment.startIndex() + contents.entries().size();
       long expectedNextIndex =
           i + 1 < segments.size()
@@ -130,33 +109,22 @@ final class LogSegments {
     }
   }
 
-  /** Returns the term of the last entry, or 0 if there is none. */
-  long readLastTerm() throws IOException {
-    List<Segment> segments = listSegments();
-    return segments.isEmpty()
-        ? 0
-        : readSegment(segments.getLast()).entries().stream()
-            .mapToLong(LogEntryProto::getTerm)
-            .max()
-            .orElse(0);
-  }
-
   void applyAll(LogApplier applier) throws IOException {
     for (Segment segment : listSegments()) {
-      for (LogEntryProto entry : readSegment(segment).entries()) {
+      for (RaftEntry entry : segment.readContents().entries()) {
         if (entry.getIndex() == applier.getAppliedPosition().index() + 1) {
-          applier.apply(RatisTypes.getPosition(entry), RatisTypes.getContent(entry));
+          applier.apply(RaftLog.getPosition(entry), entry.getPayload().getContent());
         }
       }
     }
   }
 
   /**
-   * Cuts off a torn tail. It also writes the rest again, because Ratis takes all that it reads for
-   * durable, while after a crash or a failed fsync some may exist only in the page cache.
+   * Cuts off a torn tail. It also writes the rest again, because a member takes all that it reads
+   * for durable, while after a crash or a failed fsync some may exist only in the page cache.
    */
   private void rewriteOpenSegment(Segment segment, LogPosition applied) throws IOException {
-    Contents contents = readSegment(segment);
+    SegmentFormat.Contents contents = segment.readContents();
     if (contents.damaged()) {
       // An applied entry had been flushed, so damage to it is no torn write.
       if (segment.startIndex() + contents.entries().size() <= applied.index()) {
@@ -171,10 +139,9 @@ final class LogSegments {
       Files.delete(segment.path());
       return;
     }
-    int length = SEGMENT_HEADER_BYTES;
-    for (LogEntryProto entry : contents.entries()) {
-      int size = entry.getSerializedSize();
-      length += CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+    int length = SegmentFormat.HEADER.size();
+    for (RaftEntry entry : contents.entries()) {
+      length += SegmentFormat.computeSize(entry);
     }
     byte[] intact;
     try (InputStream input = Files.newInputStream(segment.path())) {
@@ -186,36 +153,12 @@ final class LogSegments {
   private static boolean contains(List<Segment> segments, LogPosition position) throws IOException {
     for (Segment segment : segments.reversed()) {
       if (segment.startIndex() <= position.index()) {
-        return readSegment(segment).entries().stream()
-            .map(RatisTypes::getPosition)
+        return segment.readContents().entries().stream()
+            .map(RaftLog::getPosition)
             .anyMatch(position::equals);
       }
     }
     return false;
-  }
-
-  private static Contents readSegment(Segment segment) throws IOException {
-    if (Files.size(segment.path()) == 0) {
-      return new Contents(List.of(), !segment.isOpen());
-    }
-    List<LogEntryProto> entries = new ArrayList<>();
-    try {
-      LogSegment.readSegmentFile(
-          segment.path().toFile(),
-          LogSegmentPath.matchLogSegment(segment.path()).getStartEnd(),
-          RatisProperties.MAX_ENTRY_SIZE,
-          CorruptionPolicy.EXCEPTION,
-          null,
-          entries::add);
-      return new Contents(entries, false);
-    } catch (IOException | IllegalStateException e) {
-      // An interrupt or a failure to open the file says nothing about its content.
-      if (Thread.currentThread().isInterrupted()
-          || Throwables.getRootCause(e) instanceof FileSystemException) {
-        throw new IOException("Cannot read " + segment.path(), e);
-      }
-      return new Contents(entries, true);
-    }
   }
 
   private List<Segment> listSegments() throws IOException {

@@ -3,7 +3,6 @@ package dev.legate.cluster.raft;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,14 +28,11 @@ public final class Quorums {
 
   /** Returns whether the supporters decide for the membership that {@code status} reports. */
   static boolean isQuorum(MemberStatus status, Predicate<String> supports) {
-    return isMajority(status.getMembersList(), supports)
-        && (status.getOldMembersCount() == 0 || isMajority(status.getOldMembersList(), supports));
+    return getMembership(status).isQuorum(supports);
   }
 
   public static Set<String> listAllMembers(MemberStatus status) {
-    Set<String> members = new LinkedHashSet<>(status.getMembersList());
-    members.addAll(status.getOldMembersList());
-    return members;
+    return getMembership(status).listVoters();
   }
 
   /** Returns whether no membership change is in progress. */
@@ -60,6 +56,10 @@ public final class Quorums {
       }
     }
     return Optional.empty();
+  }
+
+  private static Membership getMembership(MemberStatus status) {
+    return new Membership(status.getMembersList(), status.getOldMembersList());
   }
 
   private static boolean confirmsTerm(@Nullable MemberStatus status, MemberStatus leader) {

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the leadership of a member whose disk hangs. Ratis commits nothing that the leader has not
- * flushed and acknowledges nothing that it has not applied, yet its heartbeats prevent elections.
+ * Ends the leadership of a member whose disk hangs. A leader commits nothing that it has not synced
+ * and acknowledges nothing that it has not applied, yet its heartbeats prevent elections.
  */
 final class StallDetector {
   private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
@@ -26,7 +26,7 @@ final class StallDetector {
    */
   private static final Duration TRANSFER_AFTER = Duration.ofMillis(400);
 
-  /** Ratis refuses a transfer during a change of members. */
+  /** A leader refuses a transfer during a change of members. */
   private static final Duration FAIL_AFTER = Duration.ofSeconds(5);
 
   private final ConsensusNode consensus;
@@ -49,12 +49,12 @@ final class StallDetector {
   }
 
   /** Returns a failure that must stop the member, once transfers of leadership have not helped. */
-  Optional<IOException> checkProgress(MemberStatus own) {
+  Optional<IOException> checkProgress(MemberState own, long appliedIndex) {
     boolean stalled =
-        own.getLeader().equals(own.getNode())
-            && own.getAppliedIndex() == observedAppliedIndex
-            && own.getAppliedIndex() < own.getLastIndex();
-    observedAppliedIndex = own.getAppliedIndex();
+        own.leader().equals(consensus.nodeName())
+            && appliedIndex == observedAppliedIndex
+            && appliedIndex < own.lastEntry().index();
+    observedAppliedIndex = appliedIndex;
     // Counting intervals, unlike reading a clock, does not mistake a paused process for a stall.
     stall = stalled ? stall.plus(checkInterval) : Duration.ZERO;
     if (stall.compareTo(POLL_AFTER) < 0) {
@@ -62,17 +62,17 @@ final class StallDetector {
       followers.clear();
       return Optional.empty();
     }
-    for (String node : Quorums.listAllMembers(own)) {
+    for (String node : own.membership().listVoters()) {
       consensus.requestStatus(node, groupId, this::recordStatus);
     }
     List<String> successors =
         followers.values().stream()
-            .filter(status -> isAhead(status, own))
+            .filter(status -> isAhead(status, own.durableIndex(), appliedIndex))
             .map(MemberStatus::getNode)
             .filter(node -> !stalledFollowers.contains(node))
             .toList();
     // Without a working quorum elsewhere, as when all disks are slow, no leader would do better.
-    lag = Quorums.isQuorum(own, successors::contains) ? lag.plus(checkInterval) : Duration.ZERO;
+    lag = own.membership().isQuorum(successors::contains) ? lag.plus(checkInterval) : Duration.ZERO;
     if (lag.compareTo(FAIL_AFTER) > 0) {
       return Optional.of(new IOException("The disk has stored no entry for " + stall));
     }
@@ -95,11 +95,10 @@ final class StallDetector {
     }
   }
 
-  private static boolean isAhead(MemberStatus follower, MemberStatus leader) {
-    return !follower.getNode().equals(leader.getNode())
+  private boolean isAhead(MemberStatus follower, long durableIndex, long appliedIndex) {
+    return !follower.getNode().equals(consensus.nodeName())
         && follower.getRecovered()
-        && (follower.getFlushIndex() > leader.getFlushIndex()
-            || follower.getAppliedIndex() > leader.getAppliedIndex());
+        && (follower.getFlushIndex() > durableIndex || follower.getAppliedIndex() > appliedIndex);
   }
 
   private void transferLeadership(String successor) {

@@ -139,7 +139,7 @@ public final class PlacementReconciler {
     if (joining.isEmpty() && !missing.isEmpty()) {
       return;
     }
-    // Ratis refuses a change in which half of the members are new, so a small group grows first.
+    // A small group grows first, so that most members of each membership are not new.
     if (joining.isEmpty() || members.size() > 2) {
       members.stream()
           .filter(node -> !desired.contains(node) && !node.equals(context.nodeName()))

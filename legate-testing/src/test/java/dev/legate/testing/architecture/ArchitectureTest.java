@@ -100,7 +100,6 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "org.apache.ratis.., dev.legate.cluster..",
     "org.rocksdb.., dev.legate.storage..",
     "io.javalin.., dev.legate.server..",
   })
