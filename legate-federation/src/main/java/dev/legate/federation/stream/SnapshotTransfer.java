@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ final class SnapshotTransfer implements AutoCloseable {
   private final ProjectHandle project;
   private final List<StoredFile> lfsFiles = new ArrayList<>();
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
+  private final long transferId = ThreadLocalRandom.current().nextLong();
   private @Nullable ProjectSnapshotChunk installedChunk;
 
   SnapshotTransfer(SiteLog cluster, Scheduler scheduler, long projectId) {
@@ -65,17 +67,15 @@ final class SnapshotTransfer implements AutoCloseable {
 
   void send(Route route, LongFunction<Permit> window, ProgressListener progress) {
     while (installedChunk == null || !installedChunk.getLast()) {
-      ProjectSnapshotChunk chunk =
-          ProjectSnapshots.readChunk(project.view(), installedChunk, MAX_CHUNK_BYTES);
-      SnapshotDelivery delivery =
-          SnapshotDelivery.newBuilder().setChunk(chunk).setObjects(selectObjects(chunk)).build();
+      SnapshotBatch batch =
+          SnapshotBatch.encode(
+              readDelivery(installedChunk), previous -> readDelivery(previous.getChunk()));
       Blocking.await(
-          FileTransfer.sendAll(
-              cluster, scheduler, route, delivery.getObjects().getFilesList(), window, progress));
-      try (Permit _ = window.apply(delivery.getSerializedSize())) {
-        route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, delivery);
-        installedChunk = chunk;
-        progress.onStored("snapshot chunks", chunk.getIndex() + 1L);
+          FileTransfer.sendAll(cluster, scheduler, route, batch.files(), window, progress));
+      try (Permit _ = window.apply(batch.request().getSerializedSize())) {
+        route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, batch.request());
+        installedChunk = batch.lastChunk();
+        progress.onStored("snapshot chunks", batch.lastChunk().getIndex() + 1L);
       } catch (RefusedException e) {
         if (e.getCode() == Code.STREAM_GAP) {
           // The chunks start again, but the files that the peer has are not sent again.
@@ -90,6 +90,15 @@ final class SnapshotTransfer implements AutoCloseable {
   @Override
   public void close() {
     project.close();
+  }
+
+  private SnapshotDelivery readDelivery(@Nullable ProjectSnapshotChunk previous) {
+    ProjectSnapshotChunk chunk =
+        ProjectSnapshots.readChunk(project.view(), previous, MAX_CHUNK_BYTES);
+    return SnapshotDelivery.newBuilder()
+        .setChunk(chunk.toBuilder().setTransferId(transferId))
+        .setObjects(selectObjects(chunk))
+        .build();
   }
 
   /** Git objects go with the chunk that makes the refs visible, so nothing can prune them first. */

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.RecordListener;
@@ -52,8 +53,9 @@ public final class StreamReceiver implements RecordListener {
   static final SiteMethod<RecordPart, Int32Value> STORE_PART =
       new SiteMethod<>("StoreRecordPart", RecordPart.parser(), Int32Value.parser());
 
-  static final SiteMethod<SnapshotDelivery, Empty> INSTALL_SNAPSHOT =
-      new SiteMethod<>("InstallSnapshot", SnapshotDelivery.parser(), Empty.parser());
+  /** Takes a {@link SnapshotBatch}. */
+  static final SiteMethod<BytesValue, Empty> INSTALL_SNAPSHOT =
+      new SiteMethod<>("InstallSnapshot", BytesValue.parser(), Empty.parser());
 
   /** The longest that one delivery of a bundle withholds the answers to the others. */
   private static final Duration BUNDLE_TIMEOUT = Duration.ofMillis(250);
@@ -103,7 +105,7 @@ public final class StreamReceiver implements RecordListener {
         DELIVER_BUNDLE,
         Callers.PEERS_AND_RETIRED_SITES,
         (sender, _, bundle) -> receiveBundle(sender, bundle));
-    transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotChunk);
+    transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotBatch);
   }
 
   @Override
@@ -180,11 +182,16 @@ public final class StreamReceiver implements RecordListener {
         cluster.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
   }
 
-  private Empty installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {
+  private Empty installSnapshotBatch(String sender, long projectId, BytesValue batch) {
     if (!sender.equals(site.topology().getPrimary()) && !site.isRecovering()) {
       throw new RefusedException(
           Code.FORBIDDEN, "the primary accepts a snapshot only after it was restored");
     }
+    SnapshotBatch.decode(batch, delivery -> installSnapshotChunk(projectId, delivery));
+    return Empty.getDefaultInstance();
+  }
+
+  private void installSnapshotChunk(long projectId, SnapshotDelivery delivery) {
     Command.Builder command =
         Command.newBuilder()
             .setProjectId(projectId)
@@ -194,6 +201,5 @@ public final class StreamReceiver implements RecordListener {
       command.setObjects(delivery.getObjects());
     }
     commitCommand(command, /* backlog= */ true);
-    return Empty.getDefaultInstance();
   }
 }
