@@ -340,6 +340,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public boolean isHealthy(String nodeName) {
+    return context.consensus().health().isHealthy(nodeName);
+  }
+
+  @Override
   public boolean isDiskBehind() {
     return context.store().isDiskBehind();
   }

@@ -10,6 +10,9 @@ public interface SiteRpc {
 
   RpcClient rpcClient();
 
+  /** Returns whether a node of this site answers, and is not much slower than the others. */
+  boolean isHealthy(String nodeName);
+
   /** Returns {@link RpcClient#getChannel} for a node of this site. */
   RpcChannel getChannel(String nodeName, String purpose);
 }

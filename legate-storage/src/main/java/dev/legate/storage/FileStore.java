@@ -12,6 +12,7 @@ import dev.legate.storage.io.Disk;
 import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.proto.SnapshotFrame;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -27,6 +28,8 @@ import java.util.regex.Pattern;
 /** A project's immutable files, named by their SHA-256. */
 public final class FileStore {
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+
+  private static final int WRITE_BUFFER_BYTES = 128 << 10;
 
   private final ObjectSource source;
 
@@ -176,7 +179,10 @@ public final class FileStore {
         throw new IOException(
             "Cannot resume at offset=%d: receivedSize=%d".formatted(offset, channel.size()));
       }
-      OutputStream output = Channels.newOutputStream(channel.truncate(offset).position(offset));
+      OutputStream output =
+          new BufferedOutputStream(
+              Channels.newOutputStream(channel.truncate(offset).position(offset)),
+              WRITE_BUFFER_BYTES);
       long position = offset;
       do {
         source.disk().requireReserve();
@@ -184,7 +190,13 @@ public final class FileStore {
         long length =
             Math.min(
                 Disk.SYNC_INTERVAL_BYTES - position % Disk.SYNC_INTERVAL_BYTES, size - position);
-        if (ByteStreams.limit(content, length).transferTo(output) < length) {
+        long copiedBytes;
+        try {
+          copiedBytes = ByteStreams.limit(content, length).transferTo(output);
+        } finally {
+          output.flush();
+        }
+        if (copiedBytes < length) {
           return false;
         }
         try {

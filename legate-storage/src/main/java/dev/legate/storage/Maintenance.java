@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.scheduler.Scheduler;
@@ -47,6 +48,7 @@ final class Maintenance implements AutoCloseable {
   private final Path scrubMarker;
   private final Repacker repacker;
   private final Scrubber scrubber;
+  private final RepackDeferral deferral = new RepackDeferral();
   private final Scheduler scheduler;
   private final Instant earliestScrub;
 
@@ -101,6 +103,10 @@ final class Maintenance implements AutoCloseable {
 
   Scrubber getScrubber() {
     return scrubber;
+  }
+
+  void recordReceivedFile(StoredFile file) {
+    deferral.recordPack(file.getSize(), System.nanoTime());
   }
 
   void scheduleRepackIfNeeded(ProjectObjects project, ObjectManifest manifest) {
@@ -221,6 +227,10 @@ final class Maintenance implements AutoCloseable {
                   scrubber.repair(project);
                 }
                 damagedProjects.remove(project);
+              }
+              if (deferral.isDeferred(
+                  project.getSource().tables().getManifest(), System.nanoTime())) {
+                return;
               }
               try (var _ = resources.startMaintenance()) {
                 repacker.repack(project, projectsNeedingBitmaps.contains(project));

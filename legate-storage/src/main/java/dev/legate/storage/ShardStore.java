@@ -103,6 +103,7 @@ public final class ShardStore {
         ProjectObjects project = objects(command.getProjectId());
         var mutation = new ObjectMutation(project.getSource(), objectBuffer);
         mutation.apply(command);
+        command.getObjects().getFilesList().forEach(maintenance::recordReceivedFile);
         maintenance.scheduleRepackIfNeeded(project, mutation.finish());
       }
       try (DatabaseBatch batch = database.newBatch()) {

@@ -2,6 +2,7 @@ package dev.legate.cluster.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.util.concurrent.UncheckedTimeoutException;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
@@ -20,20 +21,24 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Turns this node's concurrent commands for one shard into few log entries. A command never waits
- * for a batch to fill: batches form only while every lane is waiting for a commit.
+ * for a batch to fill: batches form only while every lane is waiting for a commit. The exception is
+ * a peer's acknowledgement, which in a busy shard waits for the next entry.
  */
 final class CommandBatcher {
   /** With a second lane, a command that arrives during a commit need not wait for it. */
@@ -44,6 +49,11 @@ final class CommandBatcher {
   /** Charged for each command besides its size, which also bounds the commands in a batch. */
   private static final int COMMAND_OVERHEAD_BYTES = 4 << 10;
 
+  private static final Duration MAX_ACKNOWLEDGEMENT_DELAY = Duration.ofMillis(100);
+
+  /** A shard is busy if its last entries from this node were that far apart or less, on average. */
+  private static final int RECENT_ENTRY_COUNT = 8;
+
   private record Submission(
       List<Command> commands, Deadline deadline, CompletableFuture<List<CommandResult>> results) {}
 
@@ -53,6 +63,7 @@ final class CommandBatcher {
   private final Supplier<Optional<LogPosition>> appliedPosition;
   private final FairQueue<Submission> queue;
   private final Deque<Lane> idleLanes = new ArrayDeque<>();
+  private final Queue<Deadline> busyDeadlines = EvictingQueue.create(RECENT_ENTRY_COUNT);
   private final Timer commitTimer;
   private final DistributionSummary batchSizes;
   private final Counter overloads;
@@ -135,19 +146,38 @@ final class CommandBatcher {
     // Requests that wait for a stalled shard exhaust their user's memory before they fill the
     // queue.
     boolean stalled = stalledPosition.isPresent() && stalledPosition.equals(appliedPosition.get());
-    Lane lane;
+    boolean delayed;
     synchronized (this) {
       if ((stalled && idleLanes.isEmpty())
           || !queue.offer(
               submission.commands().getFirst().getActor().getUserId(), submission, bytes)) {
         return false;
       }
+      delayed =
+          busyDeadlines.size() == RECENT_ENTRY_COUNT
+              && !busyDeadlines.element().isExpired()
+              && submission.commands().stream().allMatch(Command::hasAcknowledge);
+    }
+    if (delayed) {
+      CompletableFuture.delayedExecutor(
+              MAX_ACKNOWLEDGEMENT_DELAY.toMillis(),
+              TimeUnit.MILLISECONDS,
+              Thread::startVirtualThread)
+          .execute(this::startIdleLane);
+    } else {
+      startIdleLane();
+    }
+    return true;
+  }
+
+  private void startIdleLane() {
+    Lane lane;
+    synchronized (this) {
       lane = idleLanes.pollFirst();
     }
     if (lane != null) {
       commitNextBatch(lane);
     }
-    return true;
   }
 
   /** Never blocks, so a lane runs on the threads that submit commands and complete proposals. */
@@ -176,6 +206,8 @@ final class CommandBatcher {
     List<Submission> batch = queue.poll(TARGET_BATCH_BYTES);
     if (batch.isEmpty()) {
       idleLanes.addFirst(lane);
+    } else {
+      busyDeadlines.add(Deadline.after(MAX_ACKNOWLEDGEMENT_DELAY.multipliedBy(RECENT_ENTRY_COUNT)));
     }
     return batch;
   }

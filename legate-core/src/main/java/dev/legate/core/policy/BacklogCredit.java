@@ -21,9 +21,13 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
   static final long INITIAL_RATE = 160 << 20;
 
   private static final double MAX_GROWTH = 0.5;
-  private static final double GROWTH_STEP = 0.004;
+  private static final double GROWTH_STEP = 0.02;
 
   public static final BacklogCredit INITIAL = new BacklogCredit(INITIAL_RATE, MAX_GROWTH);
+
+  /** For a receiver with many users, whom a start at the full rate would delay for seconds. */
+  public static final BacklogCredit INITIAL_UNDER_LOAD =
+      new BacklogCredit(2 * MIN_USABLE_RATE, MAX_GROWTH / 5);
 
   /** Bounds the queue that a sender can build up in a link that is slower than its credit. */
   private static final double MAX_UNUSED_FACTOR = 2;

@@ -3,9 +3,10 @@ package dev.legate.federation.link;
 import java.util.List;
 
 /**
- * The bytes that may be in flight on a link. While the window limits the sender, it doubles in each
- * round trip, until the link builds a queue. So it follows the product of bandwidth and delay,
- * including the delay of retransmissions. It reads no clock, and is not thread-safe.
+ * The bytes that may be in flight on a link. While the window limits the sender, it grows fourfold
+ * in each round trip while replies are prompt, and then twofold until the link builds a queue. So
+ * it follows the product of bandwidth and delay, including the delay of retransmissions. It reads
+ * no clock, and is not thread-safe.
  */
 public final class AdaptiveWindow implements AutoCloseable {
 
@@ -20,6 +21,14 @@ public final class AdaptiveWindow implements AutoCloseable {
   private long sizeBytes;
   private long inFlightBytes;
   private long lastUsedMillis;
+  private long minLatencyMillis = MAX_LATENCY_MILLIS;
+
+  /**
+   * The bytes of recent replies, each weighted down by a factor of e for each second of its age.
+   */
+  private double bytesPerSecond;
+
+  private long lastPollMillis;
   private boolean linkQueueing;
 
   /** Below {@code minBytes} it ignores the budgets, so other windows cannot starve it. */
@@ -33,8 +42,8 @@ public final class AdaptiveWindow implements AutoCloseable {
     return sizeBytes;
   }
 
-  public long inFlightBytes() {
-    return inFlightBytes;
+  public long bytesPerSecond() {
+    return (long) bytesPerSecond;
   }
 
   public void setLinkQueueing(boolean queueing) {
@@ -43,6 +52,8 @@ public final class AdaptiveWindow implements AutoCloseable {
 
   /** The last request may exceed the window, so that one of any size can be sent. */
   public boolean hasRoom(long nowMillis) {
+    bytesPerSecond *= StrictMath.exp((lastPollMillis - nowMillis) / 1e3);
+    lastPollMillis = nowMillis;
     if (inFlightBytes >= sizeBytes / 2) {
       lastUsedMillis = nowMillis;
     } else if (nowMillis - lastUsedMillis > MAX_UNUSED_MILLIS) {
@@ -65,8 +76,11 @@ public final class AdaptiveWindow implements AutoCloseable {
 
   public void recordReply(long byteCount, long latencyMillis) {
     recordRequest(-byteCount);
+    bytesPerSecond += (double) byteCount;
+    minLatencyMillis = Math.min(minLatencyMillis + 1, latencyMillis);
+    long growth = latencyMillis < minLatencyMillis * 3 / 2 ? 3 * byteCount : byteCount;
     long change =
-        latencyMillis > MAX_LATENCY_MILLIS ? -byteCount : linkQueueing ? -byteCount / 4 : byteCount;
+        latencyMillis > MAX_LATENCY_MILLIS ? -byteCount : linkQueueing ? -byteCount / 4 : growth;
     sizeBytes =
         Math.max(
             minBytes,

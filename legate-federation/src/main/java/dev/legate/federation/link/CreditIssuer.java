@@ -19,6 +19,9 @@ public final class CreditIssuer {
   /** A node that stalls can hold all that its senders have in flight, each byte twice. */
   private static final long RECEIVE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+  /** Local writes in one interval. */
+  private static final int MIN_WRITES_UNDER_LOAD = 3;
+
   private final MeterRegistry meters;
   private final Map<NodeIdentity, Deadline> bulkSenders = new HashMap<>();
   private final CongestionDetector detector = new CongestionDetector();
@@ -28,7 +31,8 @@ public final class CreditIssuer {
   private Deadline backlogEnd = Deadline.after(Duration.ZERO);
 
   private int congestionLevel;
-  private boolean hasLocalWrites;
+  private int writeCount;
+  private boolean underLoad;
   private int loadLevel;
 
   public CreditIssuer(MeterRegistry meters) {
@@ -36,14 +40,15 @@ public final class CreditIssuer {
   }
 
   public synchronized void recordWriteLatency(Duration latency) {
-    hasLocalWrites = true;
+    writeCount++;
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
   }
 
   synchronized void closeInterval(boolean connected, boolean diskBehind, int measuredLoadLevel) {
     // Busy processors alone delay nobody on a node without users.
-    loadLevel = hasLocalWrites || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
-    hasLocalWrites = false;
+    loadLevel = writeCount > 0 || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
+    underLoad = writeCount >= MIN_WRITES_UNDER_LOAD;
+    writeCount = 0;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
     int diskLevel = diskBehind ? 1 : 0;
     if (!backlogEnd.isExpired()) {
@@ -72,8 +77,10 @@ public final class CreditIssuer {
         Math.min(previous.bytesPerSecond(), achievedBytesPerSecond)
             > 2 * BacklogCredit.MIN_USABLE_RATE;
     BacklogCredit credit =
-        previous.advance(
-            achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));
+        underLoad && achievedBytesPerSecond == 0
+            ? BacklogCredit.INITIAL_UNDER_LOAD
+            : previous.advance(
+                achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));
     credits.put(sender, credit);
     return credit.bytesPerSecond();
   }

@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Senses the delays that users have before their commits start: processors and read barriers. */
 final class LoadSensor {
-  private static final double MAX_CPU_LOAD = 0.8;
+  private static final double MAX_CPU_LOAD = 0.88;
+
+  /** One collection or compilation fills a single interval, but delays few users. */
+  private static final double CPU_SAMPLE_WEIGHT = 0.5;
 
   /** A barrier takes a round trip inside the site, unless this node is behind in applying. */
   private static final double BARRIER_MILLIS_PER_LEVEL = 30;
@@ -16,6 +19,7 @@ final class LoadSensor {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final Timer barriers;
+  private double cpuLoad;
   private long lastCount;
   private double lastTotalMillis;
 
@@ -30,6 +34,7 @@ final class LoadSensor {
     lastCount += count;
     lastTotalMillis += totalMillis;
     int barrierLevel = count == 0 ? 0 : (int) (totalMillis / count / BARRIER_MILLIS_PER_LEVEL);
-    return Math.max(barrierLevel, system.getCpuLoad() > MAX_CPU_LOAD ? 1 : 0);
+    cpuLoad += CPU_SAMPLE_WEIGHT * (system.getCpuLoad() - cpuLoad);
+    return Math.max(barrierLevel, cpuLoad > MAX_CPU_LOAD ? 1 : 0);
   }
 }

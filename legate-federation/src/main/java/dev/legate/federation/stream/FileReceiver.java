@@ -2,100 +2,146 @@ package dev.legate.federation.stream;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.SiteLog;
-import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
+import dev.legate.federation.site.Blocking;
 import dev.legate.storage.FileStore;
+import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
-/** Appends the chunks of a file in order, although they arrive over several connections. */
+/**
+ * Appends the chunks of a file in order, although they arrive over several connections. One task
+ * for each file writes all consecutive chunks that are there at once, so a node that falls behind
+ * does less work for each.
+ */
 final class FileReceiver {
   static final SiteMethod<FileChunk, FileProgress> SEND_CHUNK =
       new SiteMethod<>("SendChunk", FileChunk.parser(), FileProgress.parser());
 
   private record FileKey(long projectId, StoredFile file) {}
 
-  /** A chunk that waits for the bytes before {@code offset}. */
-  private record Waiter(long offset, CountDownLatch signal) {}
+  private record Pending(
+      FileChunk chunk, Runnable beforeWrite, CompletableFuture<FileProgress> result) {}
 
-  private final SiteLog cluster;
-  private final FederationConfig config;
+  private final LongFunction<FileStore> stores;
+  private final Scheduler scheduler;
+  private final Duration timeout;
+  private final LoadingCache<FileKey, Appender> appenders =
+      Caffeine.newBuilder().weakValues().build(Appender::new);
 
-  /** Each queue is also the lock of its file. */
-  private final LoadingCache<FileKey, Queue<Waiter>> waitersByFile =
-      Caffeine.newBuilder()
-          .weakValues()
-          .build(_ -> new PriorityQueue<>(Comparator.comparingLong(Waiter::offset)));
-
-  FileReceiver(SiteLog cluster, FederationConfig config) {
-    this.cluster = cluster;
-    this.config = config;
+  FileReceiver(LongFunction<FileStore> stores, Scheduler scheduler, Duration timeout) {
+    this.stores = stores;
+    this.scheduler = scheduler;
+    this.timeout = timeout;
   }
 
-  FileProgress receiveChunk(long projectId, FileChunk chunk) {
-    FileStore files = cluster.getObjects(projectId).files();
-    Deadline deadline = Deadline.after(config.progressTimeout().dividedBy(2));
-    Queue<Waiter> waiters = waitersByFile.get(new FileKey(projectId, chunk.getFile()));
-    Waiter waiter;
-    do {
-      waiter = new Waiter(chunk.getOffset(), new CountDownLatch(1));
-      synchronized (waiters) {
-        FileProgress progress = tryAppend(files, chunk);
-        // Waking all waiters would cost each chunk as much as the whole window.
-        while (!waiters.isEmpty() && waiters.element().offset() <= progress.getReceivedBytes()) {
-          waiters.remove().signal().countDown();
-        }
-        if (chunk.getOffset() <= progress.getReceivedBytes()) {
-          return progress;
-        }
-        waiters.add(waiter);
+  /** Runs {@code beforeWrite}, which must not block, once all bytes before the chunk are here. */
+  FileProgress receiveChunk(long projectId, FileChunk chunk, Runnable beforeWrite) {
+    Appender appender = appenders.get(new FileKey(projectId, chunk.getFile()));
+    Pending pending = new Pending(chunk, beforeWrite, new CompletableFuture<>());
+    appender.addChunk(pending);
+    if (!Blocking.awaitDone(pending.result(), timeout) && appender.removeChunk(pending)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "the bytes before offset %d of file %s did not arrive"
+              .formatted(chunk.getOffset(), chunk.getFile().getSha256()));
+    }
+    return Blocking.await(pending.result());
+  }
+
+  private final class Appender {
+    private final FileKey key;
+    private final Queue<Pending> queue =
+        new PriorityQueue<>(Comparator.comparingLong(pending -> pending.chunk().getOffset()));
+    private boolean running;
+    private boolean changed;
+
+    Appender(FileKey key) {
+      this.key = key;
+    }
+
+    synchronized void addChunk(Pending pending) {
+      queue.add(pending);
+      changed = true;
+      if (!running) {
+        running = true;
+        scheduler.start("append chunks", this::appendWhileChanged);
       }
-    } while (Uninterruptibles.awaitUninterruptibly(waiter.signal(), deadline.getRemaining()));
-    throw new RefusedException(
-        Code.UNAVAILABLE,
-        "the bytes before offset %d of file %s did not arrive"
-            .formatted(chunk.getOffset(), chunk.getFile().getSha256()));
-  }
+    }
 
-  /** Returns when {@code file} is complete and durable, like an empty chunk at its end. */
-  void awaitFile(long projectId, StoredFile file) {
-    var _ =
-        receiveChunk(
-            projectId, FileChunk.newBuilder().setFile(file).setOffset(file.getSize()).build());
-  }
+    synchronized boolean removeChunk(Pending pending) {
+      return queue.remove(pending);
+    }
 
-  private static FileProgress tryAppend(FileStore files, FileChunk chunk) {
-    StoredFile file = chunk.getFile();
-    try {
-      return files.has(file)
-          ? FileProgress.newBuilder().setReceivedBytes(file.getSize()).setComplete(true).build()
-          : appendChunk(files, chunk, files.getReceivedSize(file));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    private synchronized boolean consumeChange() {
+      running = changed;
+      changed = false;
+      return running;
+    }
+
+    /** Removes the chunks that continue the first {@code endOffset} bytes without a gap. */
+    private synchronized List<Pending> takeChunks(long endOffset) {
+      List<Pending> taken = new ArrayList<>();
+      while (!queue.isEmpty() && queue.element().chunk().getOffset() <= endOffset) {
+        taken.add(queue.remove());
+        FileChunk chunk = taken.getLast().chunk();
+        endOffset = Math.max(endOffset, chunk.getOffset() + chunk.getData().size());
+      }
+      return taken;
+    }
+
+    private void appendWhileChanged() {
+      StoredFile file = key.file();
+      while (consumeChange()) {
+        List<Pending> taken = List.of();
+        try {
+          FileStore files = stores.apply(key.projectId());
+          boolean present = files.has(file);
+          long offset = present ? file.getSize() : files.getReceivedSize(file);
+          taken = takeChunks(offset);
+          taken.forEach(pending -> pending.beforeWrite().run());
+          ByteString data = joinData(taken, offset);
+          boolean complete =
+              present || (!taken.isEmpty() && files.receive(file, offset, data.newInput()));
+          FileProgress progress =
+              FileProgress.newBuilder()
+                  .setReceivedBytes(offset + data.size())
+                  .setComplete(complete)
+                  .build();
+          taken.forEach(pending -> pending.result().complete(progress));
+        } catch (IOException | RuntimeException e) {
+          // The later chunks would wait for these until they time out.
+          Iterables.concat(taken, takeChunks(Long.MAX_VALUE))
+              .forEach(pending -> pending.result().completeExceptionally(e));
+        }
+      }
     }
   }
 
-  private static FileProgress appendChunk(FileStore files, FileChunk chunk, long receivedBytes)
-      throws IOException {
-    long endOffset = chunk.getOffset() + chunk.getData().size();
-    if (endOffset < receivedBytes || chunk.getOffset() > receivedBytes) {
-      return FileProgress.newBuilder().setReceivedBytes(receivedBytes).build();
+  /** Returns the bytes of {@code chunks} from {@code offset} on. Repeated chunks can overlap. */
+  private static ByteString joinData(List<Pending> chunks, long offset) {
+    ByteString data = ByteString.EMPTY;
+    for (FileChunk chunk : Lists.transform(chunks, Pending::chunk)) {
+      long knownBytes = offset + data.size() - chunk.getOffset();
+      data =
+          data.concat(
+              chunk.getData().substring((int) Math.min(knownBytes, chunk.getData().size())));
     }
-    ByteString newData = chunk.getData().substring((int) (receivedBytes - chunk.getOffset()));
-    boolean complete = files.receive(chunk.getFile(), receivedBytes, newData.newInput());
-    return FileProgress.newBuilder().setReceivedBytes(endOffset).setComplete(complete).build();
+    return data;
   }
 }

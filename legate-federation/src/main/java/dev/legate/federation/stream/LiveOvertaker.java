@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * Selects the new records of one project that the primary can apply ahead of the project's backlog.
@@ -35,6 +36,10 @@ final class LiveOvertaker {
   private final StreamContext context;
   private final long projectId;
   private final RecentAppends appends;
+
+  /** Takes the end of a backlog that is too small to overtake. */
+  private final LongConsumer expediter;
+
   private final BacklogIndex backlog = new BacklogIndex();
   private long nextPosition;
   private List<ByteString> prerequisites = List.of();
@@ -42,24 +47,28 @@ final class LiveOvertaker {
 
   private boolean closed;
 
-  LiveOvertaker(StreamContext context, long projectId, RecentAppends appends) {
+  LiveOvertaker(
+      StreamContext context, long projectId, RecentAppends appends, LongConsumer expediter) {
+    this.expediter = expediter;
     this.context = context;
     this.projectId = projectId;
     this.appends = appends;
   }
 
   /**
-   * Reads the records that it has not seen, and selects among those that the stream has not
-   * planned.
+   * Reads the records that it has not seen, and selects among those that the stream has not sent.
    */
-  Optional<Request> takeRequest(VersionVector plannedEnd) {
+  Optional<Request> takeRequest(VersionVector sentEnd) {
     List<Effect.Deliver> deliveries = new ArrayList<>();
     if (!inFlight && nextPosition <= appends.getLastPosition()) {
       context.readOutbox(
           projectId,
           log -> {
-            if (isWorthIndexing(log.getOutbox(context.settings().peer()))) {
-              selectRecords(log, plannedEnd).ifPresent(deliveries::add);
+            OutboxState outbox = log.getOutbox(context.settings().peer());
+            if (isSmall(outbox)) {
+              expediter.accept(log.state().getPosition());
+            } else if (context.hasIndexRoom(outbox.getPendingRecords() - backlog.size())) {
+              selectRecords(log, sentEnd).ifPresent(deliveries::add);
               context.setIndexSize(projectId, backlog.size());
             }
           });
@@ -79,14 +88,12 @@ final class LiveOvertaker {
     context.setIndexSize(projectId, 0);
   }
 
-  private boolean isWorthIndexing(OutboxState outbox) {
-    return (outbox.getPendingRecords() >= MIN_BACKLOG_RECORDS
-            || outbox.getPendingBytes()
-                >= (long) MIN_BACKLOG_PARTS * context.settings().partBytes())
-        && context.hasIndexRoom(outbox.getPendingRecords() - backlog.size());
+  private boolean isSmall(OutboxState outbox) {
+    return outbox.getPendingRecords() < MIN_BACKLOG_RECORDS
+        && outbox.getPendingBytes() < (long) MIN_BACKLOG_PARTS * context.settings().partBytes();
   }
 
-  private Optional<Effect.Deliver> selectRecords(LogView log, VersionVector plannedEnd) {
+  private Optional<Effect.Deliver> selectRecords(LogView log, VersionVector sentEnd) {
     VersionVector acknowledged = context.getAcknowledged(projectId, log);
     long firstPosition = log.findOldestMissingPosition(acknowledged).orElse(nextPosition);
     backlog.removeBefore(firstPosition);
@@ -96,7 +103,7 @@ final class LiveOvertaker {
         logged -> {
           if (!VersionVectors.covers(acknowledged, logged.record())) {
             if (appends.isLive(logged.position())
-                && !VersionVectors.covers(plannedEnd, logged.record())
+                && !VersionVectors.covers(sentEnd, logged.record())
                 && fitsDelivery(selected, logged)
                 && backlog.mayOvertake(logged.record())) {
               selected.add(logged);

@@ -88,7 +88,7 @@ final class ProjectStream {
     this.context = context;
     this.projectId = projectId;
     this.appends = new RecentAppends(context);
-    this.overtaker = new LiveOvertaker(context, projectId, appends);
+    this.overtaker = new LiveOvertaker(context, projectId, appends, this::expedite);
   }
 
   void recordAppend(long position) {
@@ -98,7 +98,7 @@ final class ProjectStream {
   void recordDisconnection() {
     restart();
     close();
-    overtaker = new LiveOvertaker(context, projectId, appends);
+    overtaker = new LiveOvertaker(context, projectId, appends, this::expedite);
   }
 
   void close() {
@@ -164,7 +164,9 @@ final class ProjectStream {
 
   /** Returns a delivery of new records that need not wait while the stream does. */
   Optional<Request> takeEarlyRequest() {
-    return context.isPeerPrimary() ? overtaker.takeRequest(plannedEnd) : Optional.empty();
+    return context.isPeerPrimary() && !planned.isEmpty()
+        ? overtaker.takeRequest(planned.element().batch().after())
+        : Optional.empty();
   }
 
   private Optional<PlannedBatch> findActiveBatch() {

@@ -42,7 +42,7 @@ import java.util.function.Supplier;
  */
 public final class Receiver {
   /** The last command of a commit may exceed this. */
-  private static final int MAX_COMMIT_COST_BYTES = 192 << 10;
+  private static final int MAX_COMMIT_COST_BYTES = 96 << 10;
 
   private record QueueKey(long projectId, boolean backlog) {}
 

@@ -37,10 +37,14 @@ public final class Replicator {
   /** Bounds what one half of the backlog can catch up after the other had the credit to itself. */
   private static final long MAX_LEAD_BYTES = 2 << 20;
 
-  /** A larger window uses larger batches, of up to this many times the size of a part. */
+  /** A faster link uses larger batches, of up to this many times the size of a part. */
   private static final int MAX_PARTS_PER_REQUEST = 8;
 
+  /** The default heap allocates arrays of two parts or more as humongous objects. */
+  private static final double MAX_PARTS_PER_CHUNK = 1.875;
+
   private static final int MIN_REQUESTS_PER_WINDOW = 8;
+  private static final int MIN_REQUESTS_PER_SECOND = 2;
 
   /** New records wait up to this long after the previous ones, so that they share a message. */
   private static final long LINGER_MILLIS = 10;
@@ -208,7 +212,9 @@ public final class Replicator {
     int partBytes = context.settings().partBytes();
     int requestBytes =
         Math.clamp(
-            window.sizeBytes() / MIN_REQUESTS_PER_WINDOW,
+            Math.max(
+                window.sizeBytes() / MIN_REQUESTS_PER_WINDOW,
+                window.bytesPerSecond() / MIN_REQUESTS_PER_SECOND),
             partBytes,
             MAX_PARTS_PER_REQUEST * partBytes);
     Demand demand = entry.stream.planRequest(requestBytes);
@@ -218,7 +224,11 @@ public final class Replicator {
       return early.map(request -> resumeAfter(request, entry));
     }
     boolean wasUrgent = entry.stream.isUrgent();
-    Request request = resumeAfter(entry.stream.takeRequest(partBytes), entry);
+    Request request =
+        resumeAfter(
+            entry.stream.takeRequest(
+                Math.min(requestBytes, (int) (MAX_PARTS_PER_CHUNK * partBytes))),
+            entry);
     changed.add(entry);
     if (demand == Demand.IMMEDIATE) {
       return Optional.of(request);

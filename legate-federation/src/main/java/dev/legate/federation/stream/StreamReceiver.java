@@ -29,7 +29,6 @@ import dev.legate.federation.proto.BundleResult;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryBundle;
 import dev.legate.federation.proto.DeliveryResult;
-import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
@@ -63,7 +62,6 @@ public final class StreamReceiver implements RecordListener {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
-  private final FileReceiver files;
   private final ChunkCopier copier;
   private final LoadingCache<Integer, ReceiverDriver> driversByShard;
 
@@ -72,9 +70,13 @@ public final class StreamReceiver implements RecordListener {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.files = new FileReceiver(cluster, config);
+    FileReceiver files =
+        new FileReceiver(
+            projectId -> cluster.getObjects(projectId).files(),
+            scheduler,
+            config.progressTimeout().dividedBy(2));
     this.copier = new ChunkCopier(cluster, scheduler, files);
-    ContentStore content = new ContentStore(cluster, files);
+    ContentStore content = new ContentStore(cluster, copier);
     Duration waitTimeout = config.progressTimeout().dividedBy(3);
     this.driversByShard =
         Caffeine.newBuilder()
@@ -86,11 +88,7 @@ public final class StreamReceiver implements RecordListener {
     transport.register(
         FileReceiver.SEND_CHUNK,
         Callers.PEERS_AND_RETIRED_SITES,
-        (_, projectId, chunk) -> {
-          FileProgress progress = files.receiveChunk(projectId, chunk);
-          copier.copyChunk(projectId, chunk);
-          return progress;
-        });
+        (_, projectId, chunk) -> copier.receiveChunk(projectId, chunk));
     transport.register(
         STORE_PART,
         Callers.PEERS_AND_RETIRED_SITES,

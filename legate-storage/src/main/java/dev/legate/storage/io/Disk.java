@@ -86,19 +86,21 @@ public final class Disk {
   /** Renames a synced file, and syncs the directory entries that lead to {@code target}. */
   public void publish(Path source, Path target) throws IOException {
     syncedPaths.invalidate(target);
-    Files.createDirectories(target.getParent());
-    try (var _ = lockPath(target)) {
-      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    Path directory = requireNonNull(target.getParent());
+    if (!Files.isDirectory(directory)) {
+      syncedPaths.invalidate(directory);
+      Files.createDirectories(directory);
     }
-    syncParents(target);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(directory);
+    ensureParentsSynced(directory);
+    syncedPaths.put(target, true);
   }
 
   /** Syncs the directory entries from the store's root down to {@code path}. */
   public void syncParents(Path path) throws IOException {
     for (Path entry = path; entry.startsWith(root); entry = requireNonNull(entry.getParent())) {
-      try (FileChannel directory = FileChannel.open(entry.getParent())) {
-        directory.force(true);
-      }
+      syncDirectory(requireNonNull(entry.getParent()));
     }
     syncedPaths.put(path, true);
   }
@@ -189,6 +191,12 @@ public final class Disk {
     Lock lock = PATH_LOCKS.get(path);
     lock.lock();
     return lock::unlock;
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
   }
 
   private static void requireFreeBytes(long freeBytes, long requiredBytes) {

@@ -131,10 +131,12 @@ public final class DrainBenchmark implements Runnable {
     }
   }
 
-  private static void measureDrain(ClusterClient cluster, Backlog backlog, Phase phase) {
+  private void measureDrain(ClusterClient cluster, Backlog backlog, Phase phase) {
     JsonNode pending = backlog.readPeer(cluster.replica());
     long recordCount = pending.path("pendingRecords").asLong();
-    awaitOperator("Restore the link now", backlog::isConnected);
+    load.createPhase()
+        .runUntil(
+            Backlog.startTimed(() -> awaitOperator("Restore the link now", backlog::isConnected)));
     CompletableFuture<Duration> drain = Backlog.startTimed(backlog::awaitDrain);
     List<SiteUsage> usages = startUsages(cluster);
     phase.runUntil(drain);
