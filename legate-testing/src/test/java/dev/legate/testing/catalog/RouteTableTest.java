@@ -1,5 +1,6 @@
 package dev.legate.testing.catalog;
 
+import dev.legate.cli.client.RestException;
 import static dev.legate.testing.catalog.PrivateProjectFixture.SECRET;
 import static dev.legate.testing.catalog.RouteCaller.isWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -192,7 +193,7 @@ class RouteTableTest {
     TestUser suspended = fixture.createMember("admin");
     TestUser locallySuspended = fixture.createMember("admin");
     List<OpenSsh> keys =
-        List.of(registerKey(fixture, suspended), registerKey(fixture, locallySuspended));
+        List.of(registerKey(fixture, suspended), registerKey(fixture, locallySuspended), registerExpiringKey(fixture), OpenSsh.create(directory.resolve("unknown"), "ed25519"));
     List<RouteCaller> callers = new ArrayList<>();
     fixture.nodes.forEach(node -> callers.add(RouteCaller.createAnonymous(node)));
     callers.addAll(fixture.signIn("suspended user", suspended));
@@ -218,6 +219,7 @@ class RouteTableTest {
       assertStatus(fixture, caller, route -> !route.rule().equals(AccessRule.PUBLIC), 401);
     }
     for (OpenSsh key : keys) {
+      // The server refuses the connection, before the client names a command.
       assertSshRefused(fixture, key, List.of("login"), "Permission denied (publickey)");
     }
   }
@@ -307,39 +309,22 @@ class RouteTableTest {
 
   @ParameterizedTest
   @MethodSource("listFixtures")
-  void appliesProjectPermissionsToGraphQl(PrivateProjectFixture fixture) {
+  void appliesPermissionsToEveryGraphQlField(PrivateProjectFixture fixture) throws IOException {
     TestUser outsider = fixture.cluster.createUser("outsider");
     TestUser reader = fixture.createMember("read");
     TestUser readOnly = fixture.createToken(fixture.owner, TOKEN_LIFETIME, "read:repo");
-    String id = fixture.admin.get(fixture.project.apiPath("/pulls")).at("/0/node_id").toString();
-    String byName =
-        "{repository(owner: \"%s\", name: \"%s\") {pullRequests {nodes {title}}}}"
-            .formatted(fixture.project.owner(), fixture.project.name());
-    String byId = "{node(id: %s) {... on PullRequest {title}}}".formatted(id);
-    String comment =
-        "mutation {addComment(input: {subjectId: %s, body: \"a\"}) {__typename}}".formatted(id);
-    String close =
-        "mutation {closePullRequest(input: {pullRequestId: %s}) {__typename}}".formatted(id);
+    TestUser unscoped = fixture.createToken(fixture.owner, TOKEN_LIFETIME, "user");
+    var documents = new GraphDocuments(fixture);
 
     for (TestNode node : fixture.nodes) {
-      for (String query : List.of(byName, byId, comment)) {
-        assertThat(listErrorTypes(node, reader, query)).isEmpty();
-        assertThat(listErrorTypes(node, outsider, query)).containsExactly("NOT_FOUND");
-      }
-      assertThat(listErrorTypes(node, readOnly, comment)).containsExactly("FORBIDDEN");
-      assertThat(listErrorTypes(node, reader, close)).containsExactly("FORBIDDEN");
-      assertThat(listErrorTypes(node, reader, close.replace("close", "merge")))
-          .containsExactly("FORBIDDEN");
+      var check = new GraphAccessCheck(documents, node);
+      check.checkOwner(fixture.owner);
+      check.checkOutsider(outsider);
+      check.checkOutsider(unscoped);
+      check.checkTeamsAreHidden(outsider);
+      check.checkReader(reader, /* hasReadOnlyToken= */ false);
+      check.checkReader(readOnly, /* hasReadOnlyToken= */ true);
     }
-  }
-
-  private static List<String> listErrorTypes(TestNode node, TestUser user, String query) {
-    return node.api(user)
-        .post("/api/graphql", Map.of("query", query))
-        .path("errors")
-        .valueStream()
-        .map(error -> error.path("type").asText())
-        .toList();
   }
 
   private static List<Integer> countSearchMatches(
@@ -400,6 +385,14 @@ class RouteTableTest {
   private OpenSsh registerKey(PrivateProjectFixture fixture, TestUser user) throws IOException {
     OpenSsh key = OpenSsh.create(directory.resolve(user.login()), "ed25519");
     key.register(fixture.nodes.getLast(), user);
+    return key;
+  }
+
+  /** The key expires with its token, and so before any token that the test creates later. */
+  private OpenSsh registerExpiringKey(PrivateProjectFixture fixture) throws IOException {
+    OpenSsh key = OpenSsh.create(directory.resolve("expired"), "ed25519");
+    await().atMost(TestCluster.TIMEOUT).ignoreException(RestException.class).untilAsserted(() ->
+        key.register(fixture.nodes.getLast(), fixture.createToken(fixture.cluster.admin(), Duration.ofSeconds(2), "site_admin")));
     return key;
   }
 
