@@ -8,10 +8,11 @@
     <nav class="side-navigation" aria-label="Settings">
       @template.ui.navigationLink(page, "/settings/tokens", "Access tokens")
       @template.ui.navigationLink(page, "/settings/keys", "SSH keys")
+      @template.ui.navigationLink(page, "/settings/email", "Email")
     </nav>
     <div class="stack">
       <h1>${title}</h1>
-      @template.ui.unreachable(page, page.primary(), "Changing credentials")
+      @template.ui.unreachable(page, page.primary(), "Changing these settings")
       ${content}
     </div>
   </div>

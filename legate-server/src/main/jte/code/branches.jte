@@ -36,8 +36,8 @@
           @endif
           <div class="muted small">
             <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·
-            @if(ref.commit().isPresent())
-              committed @template.ui.time(ref.commit().get().committer().time()) ·
+            @if(ref.commitTime().isPresent())
+              committed @template.ui.time(ref.commitTime().get()) ·
             @endif
             updated by ${ref.lastUpdate().getUser()} @template.ui.time(Instant.ofEpochMilli(ref.lastUpdate().getTimeMillis()))
             @template.ui.finality(page, ref.isFinal(), ref.lastUpdate().getSequence())

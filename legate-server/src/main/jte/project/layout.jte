@@ -11,6 +11,7 @@
       @template.ui.navigationLink(page, url + "/members", "Members")
       @template.ui.navigationLink(page, url + "/protection", "Branch protection")
       @template.ui.navigationLink(page, url + "/hooks", "Webhooks")
+      @template.ui.navigationLink(page, url + "/keys", "Deploy keys")
       @template.ui.navigationLink(page, url + "/leases", "Leases")
       @template.ui.navigationLink(page, url + "/audit", "Audit log")
     </nav>

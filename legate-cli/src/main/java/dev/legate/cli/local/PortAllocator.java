@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A reservation is a byte-range lock on a shared file, held until this JVM exits. By then, the
  * cluster's own listeners show that the range is in use.
  */
-final class PortAllocator {
+public final class PortAllocator {
   // Ephemeral ranges start as low as 16384, and a client socket must not take a killed node's port.
   private static final int FIRST_PORT = 10_100;
   private static final int BLOCK_SIZE = 50;
@@ -33,7 +33,7 @@ final class PortAllocator {
   private PortAllocator() {}
 
   /** Returns the first of {@code portCount} free ports. One {@code seed} prefers one range. */
-  static synchronized int reserveRange(int portCount, int seed) {
+  public static synchronized int reserveRange(int portCount, int seed) {
     for (int attempt = 0; attempt < BLOCK_COUNT; attempt++) {
       int basePort = FIRST_PORT + Math.floorMod(seed + attempt, BLOCK_COUNT) * BLOCK_SIZE;
       if (tryReserve(basePort, portCount)) {

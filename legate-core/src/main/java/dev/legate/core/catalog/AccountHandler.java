@@ -15,6 +15,7 @@ import dev.legate.core.proto.CreateFirstAdmin;
 import dev.legate.core.proto.CreateOrganization;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SshKey;
@@ -78,6 +79,14 @@ final class AccountHandler {
     if (update.hasExternalId()) {
       account.setExternalId(update.getExternalId());
     }
+    if (update.hasHomeSite()) {
+      account.setHomeSite(transaction.context().requireSite(update.getHomeSite()).getName());
+    } else if (account.getHomeSite().isEmpty()) {
+      account.setHomeSite(update.getInitialHomeSite());
+    }
+    if (update.hasEmailDisabled()) {
+      account.setEmailDisabled(update.getEmailDisabled());
+    }
     if (update.hasMemberRole()) {
       account.setMemberRole(update.getMemberRole());
     }
@@ -97,7 +106,7 @@ final class AccountHandler {
     CatalogNames.checkText("note", token.getNote());
     requireIssuer(user.getId(), token.getIssuerId());
     requireAbsent(catalog.findToken(token.getHash()), "the token");
-    checkCredentialCount(user, catalog.listTokens(user.getId()).size(), "tokens");
+    checkCredentialCount(user.getLogin(), catalog.listTokens(user.getId()).size(), "tokens");
     AccessToken.Builder created =
         token.toBuilder()
             .setId(transaction.allocateId())
@@ -110,20 +119,18 @@ final class AccountHandler {
   }
 
   void addSshKey(SshKey key) {
-    Account user = catalog.requireAccount(key.getUserId(), Account.Type.USER);
+    String holder =
+        key.getDeployKey()
+            ? CatalogNames.formatFullName(catalog.requireProject(key.getUserId()))
+            : catalog.requireAccount(key.getUserId(), Account.Type.USER).getLogin();
     CatalogNames.checkText("title", key.getTitle());
-    requireIssuer(user.getId(), key.getIssuerId());
-    // Adding one's own key again with a later expiry renews it.
+    requireIssuer(key.getUserId(), key.getIssuerId());
     catalog
         .findSshKey(key.getFingerprint())
-        .filter(previous ->
-            previous.getUserId() == user.getId()
-                && previous.getExpiresAtMillis() != 0
-                && (key.getExpiresAtMillis() == 0
-                    || key.getExpiresAtMillis() > previous.getExpiresAtMillis()))
-        .ifPresent(previous -> removeCredential(user.getId(), previous.getId()));
+        .filter(previous -> mayReplace(previous, key))
+        .ifPresent(previous -> removeCredential(previous.getUserId(), previous.getId()));
     requireAbsent(catalog.findSshKey(key.getFingerprint()), "key " + key.getFingerprint());
-    checkCredentialCount(user, catalog.listSshKeys(user.getId()).size(), "SSH keys");
+    checkCredentialCount(holder, catalog.listSshKeys(key.getUserId()).size(), "SSH keys");
     SshKey.Builder added =
         key.toBuilder()
             .setId(transaction.allocateId())
@@ -133,6 +140,18 @@ final class AccountHandler {
 
   void deleteSshKey(CredentialId id) {
     removeCredential(id.getUserId(), catalog.requireSshKey(id.getUserId(), id.getId()).getId());
+  }
+
+  /** A later expiry renews one's own key, and a deleted project's key is free for another use. */
+  private boolean mayReplace(SshKey previous, SshKey key) {
+    if (previous.getDeployKey()) {
+      return catalog.requireProject(previous.getUserId()).getLifecycle()
+          == Project.Lifecycle.DELETED;
+    }
+    return previous.getUserId() == key.getUserId()
+        && previous.getExpiresAtMillis() != 0
+        && (key.getExpiresAtMillis() == 0
+            || key.getExpiresAtMillis() > previous.getExpiresAtMillis());
   }
 
   /** Removes a token or a key, and all that were created with it, directly or indirectly. */
@@ -194,12 +213,11 @@ final class AccountHandler {
     transaction.put(CatalogChange.newBuilder().setAccount(account));
   }
 
-  private static void checkCredentialCount(Account user, int count, String kind) {
+  private static void checkCredentialCount(String holder, int count, String kind) {
     if (count >= MAX_CREDENTIAL_COUNT) {
       throw new RefusedException(
           Code.INVALID,
-          "%s has reached the limit of %d %s"
-              .formatted(user.getLogin(), MAX_CREDENTIAL_COUNT, kind));
+          "%s has reached the limit of %d %s".formatted(holder, MAX_CREDENTIAL_COUNT, kind));
     }
   }
 }

@@ -68,6 +68,9 @@ final class CatalogTables {
    */
   static final Table<RescueNotice> RESCUE_NOTICES = Table.ofMessages(0x5a, RescueNotice.parser());
 
+  /** Keyed by (user ID, the catalog version that changed the user's home site). */
+  static final Table<String> HOME_SITES = Table.ofStrings(0x5c);
+
   private CatalogTables() {}
 
   static Key createNameKey(String name) {

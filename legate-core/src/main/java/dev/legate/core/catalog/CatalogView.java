@@ -272,6 +272,19 @@ public final class CatalogView {
         Integer.MAX_VALUE);
   }
 
+  /**
+   * Returns the user's home site in a catalog version, or the primary if it is unset or retired.
+   */
+  public String getHomeSite(long userId, long version) {
+    Key prefix = Key.of(userId);
+    return tables
+        .listRange(CatalogTables.HOME_SITES, prefix, prefix.add(version), ScanOrder.DESCENDING, 1)
+        .stream()
+        .filter(site -> !view.findSite(site).orElseThrow().getRetired())
+        .findFirst()
+        .orElse(view.state().getPrimary());
+  }
+
   public List<Long> listActiveSiteAdminIds() {
     return tables.list(CatalogTables.ACTIVE_SITE_ADMIN_IDS, Key.EMPTY);
   }

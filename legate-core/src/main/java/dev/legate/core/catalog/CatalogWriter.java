@@ -46,6 +46,7 @@ final class CatalogWriter {
 
   void apply(CatalogChange change) {
     recordRevocations(change);
+    recordHomeSite(change.getAccount());
     if (change.hasProject() && context.record().getFormatVersion() >= 4) {
       recordFormerName(change.getProject());
     }
@@ -89,6 +90,18 @@ final class CatalogWriter {
     }
   }
 
+  private void recordHomeSite(Account user) {
+    if (!user.getHomeSite().isEmpty()
+        && !user.getHomeSite().equals(catalog.requireAccount(user.getId()).getHomeSite())) {
+      context
+          .tables()
+          .put(
+              CatalogTables.HOME_SITES,
+              Key.of(user.getId()).add(context.record().getSequence()),
+              user.getHomeSite());
+    }
+  }
+
   private void recordRevocations(CatalogChange change) {
     if (change.hasAccount()) {
       Account account = change.getAccount();
@@ -119,7 +132,9 @@ final class CatalogWriter {
     } else if (change.hasToken() && change.getRemoved()) {
       putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
     } else if (change.hasSshKey() && change.getRemoved()) {
-      putRevocation(change.getSshKey().getUserId(), ALL_RESOURCES, "key_removed");
+      SshKey key = change.getSshKey();
+      putRevocation(
+          key.getDeployKey() ? key.getId() : key.getUserId(), ALL_RESOURCES, "key_removed");
     } else if (change.hasProject() && context.record().getFormatVersion() >= 3) {
       Project project = change.getProject();
       Project previous = catalog.findProject(project.getId()).orElse(project);

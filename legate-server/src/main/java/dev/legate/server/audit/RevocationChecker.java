@@ -1,12 +1,8 @@
 package dev.legate.server.audit;
 
-import static dev.legate.core.ProjectView.CATALOG_ID;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
-import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.LogFollower;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.ProjectView;
@@ -23,11 +19,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -52,10 +45,8 @@ final class RevocationChecker {
   private final Federation federation;
   private final FlaggedWrites index;
   private final FailureIsolator isolator;
-  private final Admission.Job job;
+  private final LogFollower follower;
   private final Counter flaggedCount;
-  private final Set<Integer> acquiredShardIds = ConcurrentHashMap.newKeySet();
-  private final Map<Long, Integer> shardIdsByChangedProject = new ConcurrentHashMap<>();
   private final Map<Long, Long> checkedPositions = new HashMap<>();
 
   private record LogPosition(long projectId, long position) {}
@@ -70,18 +61,8 @@ final class RevocationChecker {
     this.federation = federation;
     this.index = index;
     this.isolator = new FailureIsolator("audit", meters);
-    this.job = admission.newJob("audit", Double.MAX_VALUE);
+    this.follower = new LogFollower(cluster, isolator, admission.newJob("audit", Double.MAX_VALUE));
     this.flaggedCount = meters.counter("legate.audit.flagged.writes");
-    cluster.addRecordListener((shardId, projectId, _) -> {
-      if (projectId != CATALOG_ID) {
-        shardIdsByChangedProject.put(projectId, shardId);
-      }
-    });
-    cluster.addLeadershipListener((shardId, leader) -> {
-      if (leader) {
-        acquiredShardIds.add(shardId);
-      }
-    });
   }
 
   void checkNewRecords() {
@@ -90,39 +71,9 @@ final class RevocationChecker {
     }
     // A restored primary may lack revocations until it has recovered.
     federation.requireReadable();
-    List.copyOf(acquiredShardIds).forEach(this::markAllProjectsChanged);
-    Multimaps.asMap(ImmutableMap.copyOf(shardIdsByChangedProject).asMultimap().inverse())
-        .forEach((shardId, projectIds) -> {
-          if (cluster.isLeader(shardId)) {
-            isolator.runTask("shard " + shardId, () -> checkProjects(shardId, projectIds));
-          }
-        });
+    follower.readChangedProjects(this::checkBatch);
     if (cluster.isLeader(SiteCluster.METADATA_SHARD_ID)) {
       index.trimExpiredWrites();
-    }
-  }
-
-  private void markAllProjectsChanged(int shardId) {
-    new CatalogView(cluster.syncCatalog())
-        .streamProjectsById(0)
-        .filter(project -> cluster.locate(project.getId()).shardId() == shardId)
-        .forEach(project -> shardIdsByChangedProject.put(project.getId(), shardId));
-    acquiredShardIds.remove(shardId);
-  }
-
-  private void checkProjects(int shardId, Set<Long> projectIds) {
-    Set<Long> unfinishedIds = new HashSet<>(projectIds);
-    shardIdsByChangedProject.keySet().removeAll(projectIds);
-    try (ShardHandle shard = cluster.readShard(shardId)) {
-      // Read second, so that it has every revocation that preceded the records.
-      CatalogView catalog = new CatalogView(cluster.syncCatalog());
-      unfinishedIds.removeIf(projectId -> {
-        try (var _ = job.startTask()) {
-          return checkBatch(catalog, shard.project(projectId));
-        }
-      });
-    } finally {
-      unfinishedIds.forEach(projectId -> shardIdsByChangedProject.put(projectId, shardId));
     }
   }
 

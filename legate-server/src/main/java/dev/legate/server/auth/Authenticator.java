@@ -9,7 +9,9 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.proto.Credential;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -107,12 +109,15 @@ public final class Authenticator {
               view.findToken(credential.getTokenHash())
                   .filter(token -> !isExpired(token.getExpiresAtMillis()))
                   .map(token ->
-                      createPrincipal(view, token.getUserId(), token.getScopesList(), credential));
+                      createPrincipal(
+                          view.requireAccount(token.getUserId()),
+                          token.getScopesList(),
+                          credential));
           case SSH_KEY_FINGERPRINT ->
               view.findSshKey(credential.getSshKeyFingerprint())
                   .filter(key -> !isExpired(key.getExpiresAtMillis()))
                   .map(key ->
-                      createPrincipal(view, key.getUserId(), key.getScopesList(), credential));
+                      createPrincipal(getAccount(view, key), key.getScopesList(), credential));
           case EXTERNAL_ID ->
               view.findUserByExternalId(credential.getExternalId())
                   .map(user -> new Principal(user, TokenScope.ALL, credential));
@@ -126,9 +131,21 @@ public final class Authenticator {
   }
 
   private static Principal createPrincipal(
-      CatalogView view, long userId, List<String> scopeNames, Credential credential) {
-    return new Principal(
-        view.requireAccount(userId), TokenScope.expandNames(scopeNames), credential);
+      Account account, List<String> scopeNames, Credential credential) {
+    return new Principal(account, TokenScope.expandNames(scopeNames), credential);
+  }
+
+  /** A deploy key acts under its own name, which no user can have. */
+  private static Account getAccount(CatalogView view, SshKey key) {
+    return key.getDeployKey()
+        ? Account.newBuilder()
+            .setId(key.getId())
+            .setType(Account.Type.DEPLOY_KEY)
+            .setLogin("deploy-key+" + key.getId())
+            .setDisplayName(key.getTitle())
+            .setProjectId(key.getUserId())
+            .build()
+        : view.requireAccount(key.getUserId());
   }
 
   static Optional<String> extractToken(String authorization) {

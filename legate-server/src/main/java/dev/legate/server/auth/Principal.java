@@ -17,6 +17,10 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
     return user.getLogin();
   }
 
+  public boolean isDeployKey() {
+    return user.getType() == Account.Type.DEPLOY_KEY;
+  }
+
   public boolean isSiteAdmin() {
     return user.getSiteAdmin() && scopes.contains(TokenScope.SITE_ADMIN);
   }

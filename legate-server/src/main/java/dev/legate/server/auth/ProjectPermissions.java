@@ -32,8 +32,14 @@ public final class ProjectPermissions {
         || !principal.scopes().contains(TokenScope.READ_REPO)) {
       return Permission.NONE;
     }
-    Permission permission =
-        principal.isSiteAdmin() ? Permission.ADMIN : getUserPermission(principal.id(), project);
+    Permission permission;
+    if (principal.isDeployKey()) {
+      permission =
+          principal.user().getProjectId() == project.getId() ? Permission.WRITE : Permission.NONE;
+    } else {
+      permission =
+          principal.isSiteAdmin() ? Permission.ADMIN : getUserPermission(principal.id(), project);
+    }
     return principal.scopes().contains(TokenScope.REPO)
         ? permission
         : Comparators.min(permission, Permission.READ);

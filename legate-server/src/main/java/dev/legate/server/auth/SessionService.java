@@ -107,6 +107,9 @@ public final class SessionService {
   }
 
   private String storeSecret(String prefix, Principal principal, Duration lifetime) {
+    if (principal.isDeployKey()) {
+      throw new RefusedException(Code.FORBIDDEN, "a deploy key cannot sign in");
+    }
     long expiresAtMillis = clock.millis() + lifetime.toMillis();
     String secret = formatExpiry(expiresAtMillis) + Secrets.generateSecret();
     StoredSession session =

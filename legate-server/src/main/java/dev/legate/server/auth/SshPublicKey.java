@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SshKey;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
@@ -45,6 +46,14 @@ public record SshPublicKey(String encoded, String fingerprint, String comment) {
         PublicKeyEntry.toString(key),
         computeFingerprint(key),
         fields.size() > 2 ? fields.get(2) : "");
+  }
+
+  /** Returns the catalog's form of this key. A blank {@code title} stands for the key's comment. */
+  public SshKey.Builder toCatalogKey(String title) {
+    return SshKey.newBuilder()
+        .setFingerprint(fingerprint)
+        .setPublicKey(encoded)
+        .setTitle(title.isBlank() ? comment : title.strip());
   }
 
   static String computeFingerprint(PublicKey key) {

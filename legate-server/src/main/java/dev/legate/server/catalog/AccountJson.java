@@ -12,7 +12,6 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import dev.legate.server.auth.Permission;
-import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +28,8 @@ public final class AccountJson {
     return putProfileFields(json.renderUser(account), account)
         .put("name", emptyToNull(account.getDisplayName()))
         .put("email", emptyToNull(account.getEmail()))
+        .put("home_site", emptyToNull(account.getHomeSite()))
+        .put("email_disabled", account.getEmailDisabled())
         .put("suspended", account.getSuspended())
         .put("two_factor_authentication", false)
         .put("collaborators", 0)
@@ -143,7 +144,7 @@ public final class AccountJson {
         .put("expires_at", formatExpiry(key.getExpiresAtMillis()))
         .put("issuer_id", key.getIssuerId() == 0 ? null : key.getIssuerId())
         .put("verified", true)
-        .put("read_only", !TokenScope.expandNames(key.getScopesList()).contains(TokenScope.REPO));
+        .put("read_only", DeployKeyService.isReadOnly(key));
   }
 
   private String getUrl(Account organization) {

@@ -112,6 +112,7 @@ public final class CatalogModule implements AutoCloseable {
     new MetaRoutes(clock).register(routes);
     new UserRoutes(catalog, users, suspensions).register(routes);
     new CredentialRoutes(catalog, users, sessions).register(routes);
+    new DeployKeyRoutes(new DeployKeyService(catalog)).register(routes);
     new OrganizationRoutes(catalog, organizations).register(routes);
     ProjectResponses responses = new ProjectResponses(catalog, statistics);
     new TeamRoutes(catalog, organizations, projects, responses).register(routes);

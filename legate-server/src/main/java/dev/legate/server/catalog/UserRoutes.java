@@ -30,7 +30,11 @@ final class UserRoutes {
       @Nullable String login, @Nullable String email, @Nullable String name, boolean suspended) {}
 
   private record ProfileUpdate(
-      @Nullable String name, @Nullable String email, @Nullable String externalId) {}
+      @Nullable String name,
+      @Nullable String email,
+      @Nullable String externalId,
+      @Nullable String homeSite,
+      @Nullable Boolean emailDisabled) {}
 
   UserRoutes(Catalog catalog, UserService users, LocalSuspensions suspensions) {
     this.catalog = catalog;
@@ -105,6 +109,8 @@ final class UserRoutes {
     Optional.ofNullable(body.name()).ifPresent(update::setDisplayName);
     Optional.ofNullable(body.email()).map(String::strip).ifPresent(update::setEmail);
     Optional.ofNullable(body.externalId()).ifPresent(update::setExternalId);
+    Optional.ofNullable(body.homeSite()).ifPresent(update::setHomeSite);
+    Optional.ofNullable(body.emailDisabled()).ifPresent(update::setEmailDisabled);
     Account updated = users.updateUser(request.principal(), update.build(), request.requestId());
     request.respond(new AccountJson(request).renderProfile(updated));
   }

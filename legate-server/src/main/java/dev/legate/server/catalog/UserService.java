@@ -92,7 +92,12 @@ public final class UserService {
   @CanIgnoreReturnValue
   public Account updateUser(Principal caller, UpdateAccount update, String requestId) {
     UpdateAccount ownProfile = UpdateAccount.newBuilder().setId(caller.id()).build();
-    if (update.toBuilder().clearDisplayName().build().equals(ownProfile)) {
+    if (update.toBuilder()
+        .clearDisplayName()
+        .clearHomeSite()
+        .clearEmailDisabled()
+        .build()
+        .equals(ownProfile)) {
       caller.requireScope(TokenScope.USER);
     } else {
       caller.requireSiteAdmin();
@@ -168,16 +173,13 @@ public final class UserService {
   public SshKey addSshKey(Principal caller, String title, String publicKey, String requestId) {
     caller.requireScope(TokenScope.USER);
     caller.requireScope(TokenScope.READ_REPO);
-    SshPublicKey parsed = SshPublicKey.parse(publicKey);
     Issuer issuer = getIssuer(caller);
     SshKey.Builder key =
-        SshKey.newBuilder()
+        SshPublicKey.parse(publicKey)
+            .toCatalogKey(title)
             .setUserId(caller.id())
             .setIssuerId(issuer.id())
-            .setExpiresAtMillis(issuer.expiresAtMillis())
-            .setFingerprint(parsed.fingerprint())
-            .setPublicKey(parsed.encoded())
-            .setTitle(title.isBlank() ? parsed.comment() : title.strip());
+            .setExpiresAtMillis(issuer.expiresAtMillis());
     caller.scopes().forEach(scope -> key.addScopes(scope.toString()));
     long id =
         catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId);

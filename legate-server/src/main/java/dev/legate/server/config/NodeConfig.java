@@ -11,6 +11,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.federation.FederationConfig;
 import dev.legate.server.catalog.CatalogConfig;
+import dev.legate.server.email.EmailConfig;
 import dev.legate.server.git.GitConfig;
 import dev.legate.server.http.HttpConfig;
 import dev.legate.server.ssh.SshConfig;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param bindHost the local address of the RPC and Raft ports; by default the node's host
  * @param certificateDirectory holds the PEM files with which nodes authenticate each other
  * @param ssh absent if the node does not serve SSH
+ * @param email absent if the site sends no email
  */
 public record NodeConfig(
     String site,
@@ -38,6 +40,7 @@ public record NodeConfig(
     Path certificateDirectory,
     HttpConfig http,
     @Nullable SshConfig ssh,
+    @Nullable EmailConfig email,
     GitConfig git,
     CatalogConfig catalog,
     FederationConfig federation,

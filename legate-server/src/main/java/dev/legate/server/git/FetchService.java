@@ -63,7 +63,7 @@ public final class FetchService {
   void advertise(
       ProjectAccess access, ProtocolVersion version, boolean stateless, OutputStream output)
       throws IOException {
-    if (access.has(Permission.WRITE)) {
+    if (access.has(Permission.WRITE) && !access.principal().isDeployKey()) {
       federation.noteUserActivity(access.projectId(), access.principal().login());
     }
     if (version == ProtocolVersion.V2) {

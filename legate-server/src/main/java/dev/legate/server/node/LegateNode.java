@@ -10,6 +10,7 @@ import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.cluster.ClusterRoutes;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.email.EmailWorker;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
@@ -161,6 +162,20 @@ public final class LegateNode implements AutoCloseable {
                 admission,
                 clock,
                 meters));
+    Optional<EmailWorker> email =
+        Optional.ofNullable(config.email())
+            .map(settings ->
+                closeOnStop(
+                    new EmailWorker(
+                        settings,
+                        config.formatBaseUrl(),
+                        cluster,
+                        federation,
+                        catalog,
+                        admission,
+                        scheduler,
+                        meters,
+                        clock)));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
     BooleanSupplier readiness = () -> !stopping && cluster.isReady();
@@ -216,6 +231,7 @@ public final class LegateNode implements AutoCloseable {
     catalog.start();
     reviews.start();
     web.start();
+    email.ifPresent(EmailWorker::start);
     if (ssh.isPresent()) {
       ssh.get().start();
     }

@@ -54,11 +54,13 @@ public record OpenSsh(Path directory) {
   public long register(Endpoint endpoint, TestUser user) throws IOException {
     return endpoint
         .api(user)
-        .post(
-            "/api/v3/user/keys",
-            Map.of("title", "test", "key", Files.readString(directory.resolve("key.pub"))))
+        .post("/api/v3/user/keys", Map.of("title", "test", "key", readPublicKey()))
         .path("id")
         .asLong();
+  }
+
+  public String readPublicKey() throws IOException {
+    return Files.readString(directory.resolve("key.pub"));
   }
 
   public StockGit configure(StockGit git) {

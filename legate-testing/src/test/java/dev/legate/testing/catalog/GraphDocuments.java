@@ -1,29 +1,29 @@
 package dev.legate.testing.catalog;
 
-import com.google.common.io.Resources;
-import graphql.schema.idl.SchemaParser;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.io.IOException;
-import dev.legate.server.catalog.GitHubJson;
-import java.util.Map;
-import java.util.HashSet;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import graphql.schema.GraphQLArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
+import dev.legate.server.catalog.GitHubJson;
 import graphql.schema.GraphQLFieldDefinition;
 import graphql.schema.GraphQLInputObjectType;
 import graphql.schema.GraphQLInputValueDefinition;
+import graphql.schema.GraphQLInterfaceType;
 import graphql.schema.GraphQLNamedType;
 import graphql.schema.GraphQLSchema;
 import graphql.schema.GraphQLTypeUtil;
-import graphql.schema.GraphQLInterfaceType;
 import graphql.schema.GraphQLUnionType;
+import graphql.schema.idl.SchemaParser;
 import graphql.schema.idl.UnExecutableSchemaGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Derives one document for each root field of the GraphQL schema. A query selects every field that
@@ -34,8 +34,10 @@ final class GraphDocuments {
   private final Map<String, String> literalsByArgument = new HashMap<>();
 
   GraphDocuments(PrivateProjectFixture fixture) throws IOException {
-    schema = UnExecutableSchemaGenerator.makeUnExecutableSchema(
-        new SchemaParser().parse(Resources.toString(Resources.getResource("schema.graphql"), UTF_8)));
+    schema =
+        UnExecutableSchemaGenerator.makeUnExecutableSchema(
+            new SchemaParser()
+                .parse(Resources.toString(Resources.getResource("schema.graphql"), UTF_8)));
     JsonNode review = fixture.admin.get(fixture.project.apiPath("/pulls")).get(0);
     putLiteral(review.path("node_id"), "id", "pullRequestId", "labelableId", "subjectId");
     putLiteral(review.at("/base/repo/node_id"), "repositoryId");
@@ -54,13 +56,19 @@ final class GraphDocuments {
 
   /** Returns the documents by root field. */
   Map<String, String> listQueries() {
-    return schema.getQueryType().getFieldDefinitions().stream().collect(Collectors.toMap(
-        GraphQLFieldDefinition::getName, field -> "{" + selectField(field, new HashSet<>()) + "}"));
+    return schema.getQueryType().getFieldDefinitions().stream()
+        .collect(
+            Collectors.toMap(
+                GraphQLFieldDefinition::getName,
+                field -> "{" + selectField(field, new HashSet<>()) + "}"));
   }
 
   Map<String, String> listMutations() {
-    return schema.getMutationType().getFieldDefinitions().stream().collect(Collectors.toMap(
-        GraphQLFieldDefinition::getName, field -> "mutation {" + formatCall(field) + " {__typename}}"));
+    return schema.getMutationType().getFieldDefinitions().stream()
+        .collect(
+            Collectors.toMap(
+                GraphQLFieldDefinition::getName,
+                field -> "mutation {" + formatCall(field) + " {__typename}}"));
   }
 
   private void putLiteral(Object literal, String... argumentNames) {
@@ -73,17 +81,20 @@ final class GraphDocuments {
     if (GraphQLTypeUtil.isLeaf(type)) {
       return formatCall(field);
     }
-    List<? extends GraphQLNamedType> objectTypes = switch (type) {
-      case GraphQLInterfaceType supertype -> schema.getImplementations(supertype);
-      case GraphQLUnionType union -> union.getTypes();
-      default -> List.of(type);
-    };
+    List<? extends GraphQLNamedType> objectTypes =
+        switch (type) {
+          case GraphQLInterfaceType supertype -> schema.getImplementations(supertype);
+          case GraphQLUnionType union -> union.getTypes();
+          default -> List.of(type);
+        };
     var selection = new StringBuilder(formatCall(field) + " {__typename");
     for (GraphQLNamedType objectType : objectTypes) {
       String name = objectType.getName();
       if (visitedTypes.add(name)) {
         for (GraphQLFieldDefinition child : schema.getObjectType(name).getFieldDefinitions()) {
-          selection.append(" ... on %1$s {%1$s_%2$s: %3$s}".formatted(name, child.getName(), selectField(child, visitedTypes)));
+          selection.append(
+              " ... on %1$s {%1$s_%2$s: %3$s}"
+                  .formatted(name, child.getName(), selectField(child, visitedTypes)));
         }
       }
     }
@@ -91,17 +102,25 @@ final class GraphDocuments {
   }
 
   private String formatCall(GraphQLFieldDefinition field) {
-    String arguments = formatArguments(field.getName(), field.getArguments().stream().filter(argument -> GraphQLTypeUtil.isNonNull(argument.getType())).toList());
+    String arguments =
+        formatArguments(
+            field.getName(),
+            field.getArguments().stream()
+                .filter(argument -> GraphQLTypeUtil.isNonNull(argument.getType()))
+                .toList());
     return field.getName() + (arguments.isEmpty() ? "" : "(" + arguments + ")");
   }
 
-  private String formatArguments(String fieldName, List<? extends GraphQLInputValueDefinition> arguments) {
+  private String formatArguments(
+      String fieldName, List<? extends GraphQLInputValueDefinition> arguments) {
     List<String> assignments = new ArrayList<>();
     for (GraphQLInputValueDefinition argument : arguments) {
       String name = argument.getName();
-      String literal = GraphQLTypeUtil.unwrapAll(argument.getType()) instanceof GraphQLInputObjectType input
-          ? "{" + formatArguments(fieldName, input.getFields()) + "}"
-          : literalsByArgument.getOrDefault(fieldName + "." + name, literalsByArgument.get(name));
+      String literal =
+          GraphQLTypeUtil.unwrapAll(argument.getType()) instanceof GraphQLInputObjectType input
+              ? "{" + formatArguments(fieldName, input.getFields()) + "}"
+              : literalsByArgument.getOrDefault(
+                  fieldName + "." + name, literalsByArgument.get(name));
       if (literal != null) {
         assignments.add(name + ": " + literal);
       }

@@ -1,6 +1,5 @@
 package dev.legate.testing.catalog;
 
-import dev.legate.cli.client.RestException;
 import static dev.legate.testing.catalog.PrivateProjectFixture.SECRET;
 import static dev.legate.testing.catalog.RouteCaller.isWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Ascii;
 import com.google.common.reflect.ClassPath;
+import dev.legate.cli.client.RestException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
@@ -193,7 +193,11 @@ class RouteTableTest {
     TestUser suspended = fixture.createMember("admin");
     TestUser locallySuspended = fixture.createMember("admin");
     List<OpenSsh> keys =
-        List.of(registerKey(fixture, suspended), registerKey(fixture, locallySuspended), registerExpiringKey(fixture), OpenSsh.create(directory.resolve("unknown"), "ed25519"));
+        List.of(
+            registerKey(fixture, suspended),
+            registerKey(fixture, locallySuspended),
+            registerExpiringKey(fixture),
+            OpenSsh.create(directory.resolve("unknown"), "ed25519"));
     List<RouteCaller> callers = new ArrayList<>();
     fixture.nodes.forEach(node -> callers.add(RouteCaller.createAnonymous(node)));
     callers.addAll(fixture.signIn("suspended user", suspended));
@@ -391,8 +395,13 @@ class RouteTableTest {
   /** The key expires with its token, and so before any token that the test creates later. */
   private OpenSsh registerExpiringKey(PrivateProjectFixture fixture) throws IOException {
     OpenSsh key = OpenSsh.create(directory.resolve("expired"), "ed25519");
-    await().atMost(TestCluster.TIMEOUT).ignoreException(RestException.class).untilAsserted(() ->
-        key.register(fixture.nodes.getLast(), fixture.createToken(fixture.cluster.admin(), Duration.ofSeconds(2), "site_admin")));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(RestException.class)
+        .untilAsserted(() ->
+            key.register(
+                fixture.nodes.getLast(),
+                fixture.createToken(fixture.cluster.admin(), Duration.ofSeconds(2), "site_admin")));
     return key;
   }
 

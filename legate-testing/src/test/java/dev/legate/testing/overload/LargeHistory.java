@@ -25,8 +25,10 @@ final class LargeHistory {
   /** Every branch has this path. */
   static final String PATH = "README.md";
 
+  private static final int LONG_NAME_LENGTH = 90;
+
   /** A directory of the branch {@code paths} that has a README. */
-  static final String README_DIRECTORY = PATH + ("/" + "0".repeat(30)).repeat(9);
+  static final String README_DIRECTORY = PATH + ("/" + "0".repeat(LONG_NAME_LENGTH)).repeat(2);
 
   /** Multiplies the numbers of large files and commits. */
   private static final int SCALE = Integer.getInteger("overload.scale", 1);
@@ -71,15 +73,17 @@ final class LargeHistory {
         addTree(4 * SCALE, 3, FileMode.REGULAR_FILE, addBlob("x".repeat(MAX_TEXT_BYTES))));
     pushBranch(
         "wide", FileMode.TREE, addTree(MAX_OBJECT_BYTES / 34, 6, FileMode.REGULAR_FILE, file));
+    TreeFormatter leaf = formatTree(1000, LONG_NAME_LENGTH, FileMode.REGULAR_FILE, file);
+    leaf.append(PATH, FileMode.REGULAR_FILE, file);
+    ObjectId millionPaths =
+        addTree(
+            1000, LONG_NAME_LENGTH, FileMode.TREE, pack.addObject(OBJ_TREE, leaf.toByteArray()));
     pushBranch(
-        "paths",
-        FileMode.TREE,
-        nestTree(addRoot(FileMode.REGULAR_FILE, file), /* depth= */ 9, /* width= */ 10));
+        "paths", FileMode.TREE, addTree(1000, LONG_NAME_LENGTH, FileMode.TREE, millionPaths));
     pushBranch(
         "deep",
         FileMode.TREE,
-        nestTree(
-            addTree(20_000, 6, FileMode.REGULAR_FILE, file), /* depth= */ 500, /* width= */ 1));
+        nestTree(addTree(20_000, 6, FileMode.REGULAR_FILE, file), /* depth= */ 500));
     pushCommits("messages", 2 * SCALE, "x".repeat(MAX_OBJECT_BYTES));
     pushCommits("commits", 300 * SCALE, "x".repeat(10_000));
     annotatedTag =
@@ -136,16 +140,22 @@ final class LargeHistory {
     return pack.addObject(OBJ_TREE, tree.toByteArray());
   }
 
-  private ObjectId nestTree(ObjectId leaf, int depth, int width) {
-    return depth == 0 ? leaf : addTree(width, 30, FileMode.TREE, nestTree(leaf, depth - 1, width));
+  private ObjectId nestTree(ObjectId leaf, int depth) {
+    return depth == 0 ? leaf : addTree(1, 30, FileMode.TREE, nestTree(leaf, depth - 1));
   }
 
   private ObjectId addTree(int entryCount, int nameLength, FileMode mode, ObjectId content) {
+    return pack.addObject(
+        OBJ_TREE, formatTree(entryCount, nameLength, mode, content).toByteArray());
+  }
+
+  private static TreeFormatter formatTree(
+      int entryCount, int nameLength, FileMode mode, ObjectId content) {
     var tree = new TreeFormatter();
     for (int index = 0; index < entryCount; index++) {
       tree.append(Strings.padStart(Integer.toString(index), nameLength, '0'), mode, content);
     }
-    return pack.addObject(OBJ_TREE, tree.toByteArray());
+    return tree;
   }
 
   private ObjectId addCommit(ObjectId tree, List<ObjectId> parents, String message) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
+import com.google.common.io.ByteStreams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Route;
@@ -15,7 +16,6 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -24,6 +24,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -33,6 +35,7 @@ final class LoadClient implements AutoCloseable {
   static final int ABORTED = 499;
 
   private static final int CLIENT_COUNT = Integer.getInteger("overload.clients", 16);
+  private static final int PARTIAL_READ_BYTES = 1 << 20;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final HttpClient http = SmartHttpClient.createHttpClient();
@@ -62,9 +65,13 @@ final class LoadClient implements AutoCloseable {
         .toList();
   }
 
+  /** All clients but one disconnect from a long response once it is well under way. */
   List<Reply> sendCall(RouteCases.Call call, boolean concurrently) {
     HttpRequest request = createRequest(call);
-    return runConcurrently(concurrently ? CLIENT_COUNT : 1, () -> sendRequest(request));
+    AtomicLong maxBytes = new AtomicLong(Long.MAX_VALUE);
+    return runConcurrently(
+        concurrently ? CLIENT_COUNT : 1,
+        () -> sendRequest(request, () -> maxBytes.getAndSet(PARTIAL_READ_BYTES)));
   }
 
   Reply sendBytes(String method, String target, String contentType, byte[] body) {
@@ -72,15 +79,20 @@ final class LoadClient implements AutoCloseable {
         api.newRequest(target)
             .headers("Content-Type", contentType, "Git-Protocol", "version=2")
             .method(method, BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
-            .build());
+            .build(),
+        () -> Long.MAX_VALUE);
   }
 
-  private Reply sendRequest(HttpRequest request) {
+  private Reply sendRequest(HttpRequest request, LongSupplier maxBytes) {
     try {
       HttpResponse<InputStream> response = http.send(request, BodyHandlers.ofInputStream());
       try (InputStream body = response.body()) {
         String prefix = new String(body.readNBytes(300), UTF_8);
-        body.transferTo(OutputStream.nullOutputStream());
+        if (response.statusCode() < 400) {
+          ByteStreams.exhaust(ByteStreams.limit(body, maxBytes.getAsLong()));
+        } else {
+          ByteStreams.exhaust(body);
+        }
         return new Reply(response.statusCode(), prefix);
       }
     } catch (IOException e) {

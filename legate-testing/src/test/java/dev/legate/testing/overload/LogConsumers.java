@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -20,6 +21,7 @@ import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.email.SmtpServer;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +33,8 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.function.Executable;
 
 /** Finds the code that reads the records of a project's log, and checks that it keeps up. */
-record LogConsumers(TestCluster cluster, LargeProject large, Set<String> deliveredEvents) {
+record LogConsumers(
+    TestCluster cluster, LargeProject large, Set<String> deliveredEvents, SmtpServer smtp) {
   /** Returns the packages, without their common prefix, that use the log or listen for records. */
   static Set<String> listPackages() {
     return new ClassFileImporter()
@@ -54,6 +57,8 @@ record LogConsumers(TestCluster cluster, LargeProject large, Set<String> deliver
         entry("server.git", this::checkRefListing),
         entry("server.catalog", this::checkDeletionNotices),
         entry("server.audit", this::checkFlaggedWrite),
+        entry("server.merge", this::checkMergeWhenReady),
+        entry("server.email", this::checkEmail),
         entry("server.search", this::checkSearch),
         entry("server.webhook", this::checkWebhooks));
   }
@@ -126,6 +131,34 @@ record LogConsumers(TestCluster cluster, LargeProject large, Set<String> deliver
     waitUntilAsserted(() ->
         assertThat(getApi().get("/api/legate/v1/audit-log?flagged=true&actor=" + user.login()))
             .isNotEmpty());
+  }
+
+  private void checkMergeWhenReady() {
+    TestProject project = large.project;
+    getApi()
+        .post(
+            project.apiPath("/git/refs"),
+            Map.of("ref", "refs/heads/target", "sha", large.history.base.name()));
+    JsonNode number =
+        getApi()
+            .post(
+                project.apiPath("/pulls"), Map.of("head", "lines", "base", "target", "title", "a"))
+            .path("number");
+    getApi().put(project.legateApiPath("/reviews/" + number + "/auto-merge"), null);
+    waitUntilAsserted(() ->
+        assertThat(getApi().get(project.apiPath("/pulls/" + number)).path("merged").asBoolean())
+            .isTrue());
+  }
+
+  private void checkEmail() {
+    String login = large.owner.login();
+    getApi().patch("/api/legate/v1/users/" + login, Map.of("email", "owner@example.com"));
+    getApi()
+        .put(
+            large.project.legateApiPath(
+                "/reviews/%s/attention/%s".formatted(large.reviewNumbers.getFirst(), login)),
+            null);
+    waitUntilAsserted(() -> assertThat(smtp.listMessages("owner@example.com")).hasSize(1));
   }
 
   private void checkSearch() {

@@ -16,6 +16,9 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.email.EmailScenario;
+import dev.legate.testing.email.SmtpServer;
+import jakarta.mail.MessagingException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -58,6 +61,8 @@ class OverloadTest {
           "-XX:Tier4BackEdgeThreshold=800000");
 
   @AutoClose private static TestCluster cluster;
+  @AutoClose private static SmtpServer primarySmtp;
+  @AutoClose private static SmtpServer replicaSmtp;
   private static HttpServer webhookReceiver;
   private static TestNode node;
   private static List<Route> routes;
@@ -71,7 +76,9 @@ class OverloadTest {
   private ContinuousPushes pushes;
 
   @BeforeAll
-  static void createLargeProject() throws IOException {
+  static void createLargeProject(@TempDir Path directory) throws IOException {
+    primarySmtp = new SmtpServer(directory.resolve("frankfurt"));
+    replicaSmtp = new SmtpServer(directory.resolve("bangalore"));
     cluster =
         TestCluster.builder()
             .nodesPerSite(1)
@@ -79,6 +86,10 @@ class OverloadTest {
             .jvmOptions(HOT_LOOP_JVM_OPTIONS.toArray(String[]::new))
             .config("http.drainDelay", "0s")
             .config("git.queueTimeout", LONG_QUEUE_TIMEOUT)
+            .config("email.from", "Legate <legate@example.com>")
+            .config("email.security", "none")
+            .config("frankfurt:email.server", primarySmtp.getAddress())
+            .config("bangalore:email.server", replicaSmtp.getAddress())
             .start();
     node = cluster.primary().node(0);
     routes = RouteTable.readRoutes(cluster, cluster.replica().node(0));
@@ -127,10 +138,18 @@ class OverloadTest {
     assertThat(cluster.nodes()).allMatch(member -> cluster.process(member).isRunning());
   }
 
+  /** Runs here, because the shared cluster has no SMTP servers. */
+  @Test
+  @Order(0)
+  void eachEmailArrivesOnceFromTheHomeSite() throws IOException, MessagingException {
+    new EmailScenario(cluster, primarySmtp, replicaSmtp).checkEachEventArrivesOnceFromTheHomeSite();
+  }
+
   @Test
   @Order(4)
   void everyLogConsumerKeepsUp() {
-    Map<String, Executable> checks = new LogConsumers(cluster, large, deliveredEvents).listChecks();
+    Map<String, Executable> checks =
+        new LogConsumers(cluster, large, deliveredEvents, primarySmtp).listChecks();
     assertThat(checks.keySet()).isEqualTo(LogConsumers.listPackages());
     assertAll(checks.values());
   }

@@ -45,12 +45,16 @@
   parameters: {username: [admin]}
 - routes: (user|username}| /settings)/keys/\{id}
   parameters: {id: [$key.id]}
+- routes: \{repo}(/settings)?/keys/
+  parameters: {id: [$deployKey.id]}
 - routes: ^POST .*/keys$
   body: {key: $publicKey}
 - routes: \{username}/authorizations/
   parameters: {id: [$userToken.id]}
 - routes: /(authorizations|tokens)/
   parameters: {id: [$token.id]}
+- routes: /settings/email$
+  body: {home_site: frankfurt}
 - routes: /tokens$
   body: {scope: repo, lifetime_days: 1}
 - routes: ^POST /login$

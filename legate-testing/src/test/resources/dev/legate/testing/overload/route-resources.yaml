@@ -32,6 +32,9 @@ userToken:
 key:
   request: POST /api/v3/user/keys
   body: {key: $publicKey}
+deployKey:
+  request: POST /api/v3/repos/large/project/keys
+  body: {key: $publicKey}
 hook:
   request: POST /api/v3/repos/large/project/hooks
   body: {config: {url: $webhookUrl/$unique}, events: [delete]}

@@ -18,6 +18,7 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class BranchPages {
       boolean isFinal,
       boolean isProtected,
       List<Review> reviews,
-      Optional<CommitInfo> commit,
+      Optional<Instant> commitTime,
       Optional<Divergence> divergence) {}
 
   public BranchPages(BranchService branchService, BrowseService browse, PageRenderer pages) {
@@ -98,6 +99,8 @@ public final class BranchPages {
     Slice<RefState> refs = findRefs(request, view, prefix);
     String baseId =
         view.refs().getObjectId(Constants.R_HEADS + request.access().project().getDefaultBranch());
+    // No row keeps a commit message, which can have megabytes.
+    request.task().getWorkingSet().assumeStreaming();
     List<RefRow> rows = new ArrayList<>();
     try (var counter = new DivergenceCounter(repository)) {
       for (RefState ref : refs.items()) {
@@ -177,7 +180,7 @@ public final class BranchPages {
         ref.getName().startsWith(Constants.R_HEADS)
             ? new ReviewView(view).listOpenBySource(name)
             : List.of(),
-        commit,
+        commit.map(info -> info.committer().time()),
         divergence);
   }
 }

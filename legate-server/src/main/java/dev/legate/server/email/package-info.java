@@ -1,0 +1,2 @@
+/** Email to the users whom a review waits for. */
+package dev.legate.server.email;

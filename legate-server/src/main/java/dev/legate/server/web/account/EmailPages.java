@@ -1,0 +1,44 @@
+package dev.legate.server.web.account;
+
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.catalog.UserService;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.PageRenderer;
+import java.net.URL;
+import java.util.List;
+import java.util.Map;
+
+/** The signed-in user's settings for email. */
+public record EmailPages(
+    Catalog catalog, UserService users, Federation federation, PageRenderer pages) {
+  private static final String URL = "/settings/email";
+
+  public void registerRoutes(Routes routes) {
+    routes.get(URL, AccessRule.AUTHENTICATED, this::showSettings);
+    routes.post(URL, AccessRule.AUTHENTICATED, this::updateSettings);
+  }
+
+  private void showSettings(RequestContext request) {
+    Account user = catalog.syncView().requireAccount(request.principal().id());
+    pages.render(
+        request, "account/email", Map.of("user", user, "sites", List.copyOf(federation.sites())));
+  }
+
+  private void updateSettings(RequestContext request) {
+    Form form = Form.fromBody(request);
+    UpdateAccount update =
+        UpdateAccount.newBuilder()
+            .setId(request.principal().id())
+            .setEmailDisabled(!form.has("enabled"))
+            .setHomeSite(form.get("home_site"))
+            .build();
+    users.updateUser(request.principal(), update, request.requestId());
+    pages.redirect(request, URL);
+  }
+}
