@@ -416,6 +416,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   private void refreshLeaders() {
-    shards.list().forEach(shard -> shard.client().refreshLeader());
+    shards.list().forEach(Shard::refreshLeader);
   }
 }

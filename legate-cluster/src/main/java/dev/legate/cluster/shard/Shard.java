@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard as seen from this node, which may or may not hold a replica of it. */
 public final class Shard {
   private static final String BACKUP_CHANNEL = "backups";
+  private static final int ROUNDS_PER_EXPECTED_REFRESH = 10;
 
   private final int id;
   private final NodeContext context;
@@ -38,6 +39,7 @@ public final class Shard {
   private final FileReplicator fileReplicator;
   private final Timer readTimer;
   private volatile @Nullable Replica replica;
+  private int refreshCount;
 
   Shard(int id, NodeContext context) {
     this.id = id;
@@ -132,6 +134,22 @@ public final class Shard {
   public boolean isLeader() {
     Replica local = replica;
     return local != null && local.isLeading();
+  }
+
+  /**
+   * Keeps the known leader current. Every node does this for every shard, so a leader that the
+   * topology names and the pings confirm is seldom asked.
+   */
+  public void refreshLeader() {
+    boolean isExpected =
+        client
+            .findLeader()
+            .filter(context.topology().getPlacement(id).getPreferredLeader()::equals)
+            .filter(context.consensus().health()::isHealthy)
+            .isPresent();
+    if (replica != null || !isExpected || ++refreshCount % ROUNDS_PER_EXPECTED_REFRESH == 0) {
+      client.refreshLeader();
+    }
   }
 
   public ShardLocation locate() {

@@ -46,6 +46,10 @@ public final class SiteMonitor {
 
   private static final String LINK_PREFIX = "federation/link/";
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Every node calls every other, so the nodes of a large site do it less often. */
+  private static final int NODES_PER_POLL_INTERVAL = 6;
+
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
 
@@ -59,6 +63,7 @@ public final class SiteMonitor {
   private final ShardQueries<ReportRequest, NodeReport> queries;
   private final Set<String> meteredPeers = new HashSet<>();
   private volatile List<NodeReport> lastReports = List.of();
+  private long roundCount;
 
   public SiteMonitor(
       LocalSite site,
@@ -129,6 +134,10 @@ public final class SiteMonitor {
 
   private void pollNodes() {
     reporter.measureLedShards();
+    int roundsPerPoll = Math.ceilDiv(cluster.listNodes().size(), NODES_PER_POLL_INTERVAL);
+    if (links.list().isEmpty() || roundCount++ % roundsPerPoll != 0) {
+      return;
+    }
     lastReports = queryNodes();
     for (PeerLink link : links.list()) {
       String peer = link.peer();
