@@ -162,20 +162,23 @@ public final class PlacementPlanner {
             UniqueIds.MAX_SHARD_COUNT - 1);
     Optional<ProjectMove.Builder> split =
         stayingNodes.size() > REPLICA_COUNT && topology.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
-            ? ShardSplitter.planSplit(loads, topology.getShardsCount() - 1, usualCount)
+            ? ShardSplitter.planSplit(
+                loads, topology.getShardsCount() - 1, usualCount, this::canSplit)
             : Optional.empty();
-    if (split.isEmpty()) {
-      addShards(usualCount);
-      return;
-    }
-    ShardPlacement source = topology.getShards(split.get().getSource());
-    long copiedBytes =
-        loads.sumProjects(source.getId(), split.get().getProjectIdsList()).storedBytes();
-    if (source.getTargetMembersCount() == 0
-        && source.getMembersList().stream().allMatch(node -> hasSpace(node, copiedBytes))) {
+    if (split.isPresent()) {
       topology.setMove(split.get().setTarget(topology.getShardsCount()));
-      plan.addShard(source.getMembersList());
+      plan.addShard(topology.getShards(split.get().getSource()).getMembersList());
+    } else if (!Placements.hasMoves(topology.build())) {
+      addShards(usualCount);
     }
+  }
+
+  /** A split copies about half of the shard on each of its nodes. */
+  private boolean canSplit(int shardId) {
+    ShardPlacement shard = topology.getShards(shardId);
+    long copiedBytes = plan.disks().getShardBytes(shardId) / 2;
+    return shard.getTargetMembersCount() == 0
+        && shard.getMembersList().stream().allMatch(node -> hasSpace(node, copiedBytes));
   }
 
   private boolean hasSpace(String node, long addedBytes) {

@@ -1,6 +1,5 @@
 package dev.legate.cluster.topology;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -61,11 +60,6 @@ final class ProjectLoads {
 
   Map<Long, Usage> getProjects(int shardId) {
     return projects.row(shardId);
-  }
-
-  Usage sumProjects(int shardId, List<Long> projectIds) {
-    return sumUsages(
-        Lists.transform(projectIds, id -> getProjects(shardId).getOrDefault(id, Usage.NONE)));
   }
 
   /** Returns the share of the site's bytes plus the share of its requests. */

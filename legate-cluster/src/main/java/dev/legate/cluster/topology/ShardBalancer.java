@@ -42,14 +42,15 @@ final class ShardBalancer {
   }
 
   void balanceLoads(IntPredicate isMovable) {
-    // A shard can replace several members in one move, but a move in progress is left alone.
-    List<ShardPlacement.Builder> shards =
-        streamMovableShards().filter(shard -> isMovable.test(shard.getId())).toList();
     while (takeBestStep(
-        shards.stream().flatMap(this::streamSteps).filter(step -> step.netGain() > 0),
+        streamMovableShards()
+            .filter(shard -> isMovable.test(shard.getId()))
+            .flatMap(this::streamSteps)
+            .filter(step -> step.netGain() > 0),
         DiskSpace.PREFERRED_FREE_FRACTION)) {}
   }
 
+  /** A move replaces one member, because only those that stay serve requests meanwhile. */
   private Stream<ShardPlacement.Builder> streamMovableShards() {
     ProjectMove move = plan.topology().getMove();
     return plan.topology().getShardsBuilderList().stream()

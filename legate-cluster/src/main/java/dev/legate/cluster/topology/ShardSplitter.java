@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** Chooses the projects that should leave an overloaded shard for a new one. */
 final class ShardSplitter {
@@ -26,7 +27,7 @@ final class ShardSplitter {
    * one.
    */
   static Optional<ProjectMove.Builder> planSplit(
-      ProjectLoads loads, int shardCount, int usualCount) {
+      ProjectLoads loads, int shardCount, int usualCount, IntPredicate canSplit) {
     boolean growing = shardCount < usualCount;
     if (!growing
         && (shardCount >= MAX_SHARD_FACTOR * usualCount
@@ -38,6 +39,9 @@ final class ShardSplitter {
       double shardLoad = loads.computeLoad(loads.getShard(shardId));
       if (shardLoad <= averageLoad * (growing ? 1 : OVERLOAD_FACTOR)) {
         break;
+      }
+      if (!canSplit.test(shardId)) {
+        continue;
       }
       List<Map.Entry<Long, Double>> leaving =
           selectProjects(

@@ -104,6 +104,9 @@ final class PlannedSite {
     }
     for (ShardPlacement.Builder shard : plan.getShardsBuilderList()) {
       List<String> members = List.copyOf(Placements.listDesiredMembers(shard));
+      assertThat(members)
+          .filteredOn(node -> !shard.getMembersList().contains(node))
+          .hasSizeLessThan(2);
       shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(members);
     }
     return plan.clearMove().build();
