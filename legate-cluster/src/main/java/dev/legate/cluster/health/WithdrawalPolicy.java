@@ -20,9 +20,16 @@ final class WithdrawalPolicy {
   /** After a longer pause, the replicas need time to catch up. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
 
+  /** How long a node must be healthy to forget the withdrawals that its own load caused. */
+  private static final Duration TOLERANCE_TIME = Duration.ofMinutes(2);
+
+  private static final int MAX_DISK_TOLERANCE = 8;
+
   private final String self;
   private Optional<String> reason = Optional.empty();
   private Duration healthyTime = Duration.ZERO;
+  private Duration slowDiskTime = Duration.ZERO;
+  private int diskTolerance = 1;
 
   WithdrawalPolicy(String self) {
     this.self = self;
@@ -37,12 +44,19 @@ final class WithdrawalPolicy {
    */
   Optional<String> evaluateHealth(
       NodeHealth own, Map<String, NodeHealth> peers, int nodeCount, Duration elapsed) {
+    Optional<String> diskProblem =
+        compareLatency(
+            "disk",
+            own.getDiskLatencyMicros(),
+            peers.values().stream().map(NodeHealth::getDiskLatencyMicros),
+            diskTolerance);
     Optional<String> problem =
         elapsed.compareTo(MAX_PAUSE) > 0
             ? Optional.of("it was paused for " + elapsed)
-            : findSlowResource(own, peers.values());
+            : diskProblem.or(() -> findNetworkProblem(own, peers.values()));
     healthyTime = problem.isPresent() ? Duration.ZERO : healthyTime.plus(elapsed);
     reason = problem.or(() -> reason.filter(_ -> healthyTime.compareTo(HOLD_TIME) < 0));
+    updateDiskTolerance(diskProblem.isPresent() ? elapsed : Duration.ZERO);
     // If too many nodes withdraw at once, those with the greater names return.
     int servingCount =
         Maps.filterEntries(
@@ -55,34 +69,45 @@ final class WithdrawalPolicy {
     return reason.filter(_ -> servingCount > nodeCount / 2);
   }
 
-  private Optional<String> findSlowResource(NodeHealth own, Collection<NodeHealth> peers) {
+  /**
+   * A disk that recovers as soon as its node withdraws was only waiting for busy processors. The
+   * nodes of a saturated site would otherwise pass their load around without end.
+   */
+  private void updateDiskTolerance(Duration addedSlowTime) {
+    slowDiskTime = slowDiskTime.plus(addedSlowTime);
+    if (reason.isEmpty() && slowDiskTime.isPositive()) {
+      if (slowDiskTime.compareTo(HOLD_TIME) < 0) {
+        diskTolerance = Math.min(MAX_DISK_TOLERANCE, 2 * diskTolerance);
+      }
+      slowDiskTime = Duration.ZERO;
+    } else if (healthyTime.compareTo(TOLERANCE_TIME) >= 0) {
+      diskTolerance = 1;
+    }
+  }
+
+  private Optional<String> findNetworkProblem(NodeHealth own, Collection<NodeHealth> peers) {
     // A slow peer affects one link, whereas a slow network interface affects all.
     long bestLinkMicros =
         own.getLinkLatencyMicrosMap().values().stream().min(Long::compare).orElse(0L);
     return compareLatency(
-            "disk",
-            own.getDiskLatencyMicros(),
-            peers.stream().map(NodeHealth::getDiskLatencyMicros))
-        .or(() ->
-            compareLatency(
                 "network",
                 bestLinkMicros,
                 peers.stream()
                     .flatMap(peer ->
                         Maps.filterKeys(peer.getLinkLatencyMicrosMap(), node -> !node.equals(self))
                             .values()
-                            .stream())));
+                            .stream()), /* tolerance= */ 1);
   }
 
   private Optional<String> compareLatency(
-      String resource, long ownMicros, Stream<Long> peerMicros) {
+      String resource, long ownMicros, Stream<Long> peerMicros, int tolerance) {
     List<Long> sorted = peerMicros.filter(micros -> micros > 0).sorted().toList();
     if (sorted.isEmpty()) {
       return Optional.empty();
     }
     long baselineMicros = sorted.get(sorted.size() / 2);
     long limitMicros =
-        (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros) / (reason.isPresent() ? 2 : 1);
+        tolerance * (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros) / (reason.isPresent() ? 2 : 1);
     return ownMicros > limitMicros
         ? Optional.of(
             "its %s latency is %.1f ms, and that of its peers %.1f ms"

@@ -50,6 +50,19 @@ class WithdrawalPolicyTest {
   }
 
   @Test
+  void stopsWithdrawingForLatencyThatItsOwnLoadCauses() {
+    int withdrawnRoundCount = 0;
+    for (int round = 0; round < 600; round++) {
+      own.setDiskLatencyMicros(own.getWithdrawn() ? 1_000 : 20_000);
+      withdrawnRoundCount += evaluateAfter(INTERVAL) ? 1 : 0;
+    }
+    assertThat(INTERVAL.multipliedBy(withdrawnRoundCount)).isEqualTo(WithdrawalPolicy.HOLD_TIME);
+
+    own.setDiskLatencyMicros(50_000);
+    assertThat(evaluateAfter(INTERVAL)).isTrue();
+  }
+
+  @Test
   void withdrawsAfterLongPause() {
     assertThat(evaluateAfter(Duration.ofSeconds(30))).isTrue();
   }
