@@ -7,15 +7,25 @@ import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.util.IO;
 
 /**
- * The open sockets of a connector. A stopping Jetty leaks those that have no endpoint yet. A node
+ * Limits and closes the sockets of a connector. A stopping Jetty leaks those that have no endpoint yet. A node
  * can restart inside its process, so their clients would wait forever.
  */
 final class AcceptedChannels implements SelectorManager.AcceptListener, AutoCloseable {
   private final Set<SelectableChannel> channels = ConcurrentHashMap.newKeySet();
+  private final int maxCount;
 
+  AcceptedChannels(int maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  /** Jetty's own limit would leave further clients waiting in the accept queue. */
   @Override
   public void onAccepting(SelectableChannel channel) {
-    channels.add(channel);
+    if (channels.size() < maxCount) {
+      channels.add(channel);
+    } else {
+      IO.close(channel);
+    }
   }
 
   @Override
@@ -35,5 +45,6 @@ final class AcceptedChannels implements SelectorManager.AcceptListener, AutoClos
   @Override
   public void close() {
     channels.forEach(IO::close);
+    channels.clear();
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthPort a further port that serves only health checks, without TLS
  * @param publicUrl the site's URL in links; by default the scheme and host of each request
  * @param behindTlsProxy a proxy terminates TLS and appends the client to {@code X-Forwarded-For}
+ * @param maxConnections open connections, beyond which more are closed before their handshake
  * @param drainDelay how long a stopping node keeps serving after {@code /readyz} starts to fail
  * @param stopTimeout how long a stopping node then waits for requests in progress
  */
@@ -25,6 +26,7 @@ public record HttpConfig(
     @Nullable Tls tls,
     boolean behindTlsProxy,
     Duration idleTimeout,
+    int maxConnections,
     Duration drainDelay,
     Duration stopTimeout) {
 
@@ -37,6 +39,7 @@ public record HttpConfig(
         healthPort == null || (healthPort > 0 && healthPort <= 65535 && healthPort != port),
         "healthPort must be between 1 and 65535, and differ from port: %s",
         healthPort);
+    checkArgument(maxConnections > 0, "maxConnections must be positive: %s", maxConnections);
     checkArgument(
         publicUrl == null || publicUrl.toString().matches("https?://[^/?#@]+/?"),
         "publicUrl must have the form http(s)://HOST[:PORT]: %s",
@@ -57,6 +60,7 @@ public record HttpConfig(
         null,
         false,
         Duration.ofMinutes(5),
+        8192,
         Duration.ofSeconds(2),
         Duration.ofSeconds(30));
   }

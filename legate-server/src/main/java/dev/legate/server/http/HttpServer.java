@@ -1,5 +1,13 @@
 package dev.legate.server.http;
 
+import org.eclipse.jetty.util.IO;
+import java.io.Closeable;
+import dev.legate.cluster.concurrent.Deadline;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.eclipse.jetty.server.Connector;
+import java.util.concurrent.locks.StampedLock;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.storage.admission.Admission;
@@ -32,6 +40,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int SELECTOR_COUNT =
       Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final List<HandlerType> METHODS =
@@ -44,7 +53,8 @@ public final class HttpServer implements AutoCloseable {
 
   private final HttpConfig config;
   private final ProxyReceiver receiver;
-  private final AcceptedChannels acceptedChannels = new AcceptedChannels();
+  private final AcceptedChannels acceptedChannels;
+  private final AtomicInteger runningRequestCount = new AtomicInteger();
   private final Javalin javalin;
   private final @Nullable SSLContext sslContext;
   private volatile boolean draining;
@@ -59,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
       MeterRegistry meters)
       throws IOException {
     this.config = config;
+    acceptedChannels = new AcceptedChannels(config.maxConnections());
     receiver = new ProxyReceiver(cluster, config.idleTimeout());
     cluster.rpcServer().registerStream(NodeProxy.METHOD, (_, stream) -> receiver.receive(stream));
     HttpConfig.Tls tls = config.tls();
@@ -97,8 +108,22 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     try (acceptedChannels) {
+      awaitRunningRequests();
       javalin.stop();
     }
+  }
+
+  /** Jetty's own graceful stop would end a request whose client pauses for a second. */
+  private void awaitRunningRequests() {
+    for (Connector connector : javalin.jettyServer().server().getConnectors()) {
+      IO.close((Closeable) connector.getTransport());
+      ((ServerConnector) connector).setAccepting(false);
+    }
+    Deadline deadline = Deadline.after(config.stopTimeout());
+    while (runningRequestCount.get() > 0 && !deadline.isExpired()) {
+      Uninterruptibles.sleepUninterruptibly(STOP_POLL_INTERVAL);
+    }
+    javalin.jettyServer().server().setStopTimeout(deadline.getRemaining().toMillis());
   }
 
   @SuppressWarnings("unchecked") // Javalin declares generic varargs.
@@ -110,8 +135,6 @@ public final class HttpServer implements AutoCloseable {
     // Dispatcher replaces Javalin's filters and error pages.
     javalinConfig.requestLifeCycle(DefaultTasks.INSTANCE.getHTTP());
 
-    javalinConfig.jetty.modifyServer(
-        server -> server.setStopTimeout(config.stopTimeout().toMillis()));
     javalinConfig.jetty.modifyHttpConfiguration(http -> {
       http.setRequestHeaderSize(MAX_HEADER_BYTES);
       // Paths name Git files, which may contain a backslash. None maps to the local file system.
@@ -158,7 +181,12 @@ public final class HttpServer implements AutoCloseable {
             if (draining) {
               http.header("Connection", "close");
             }
-            dispatcher.dispatch(route, http);
+            runningRequestCount.incrementAndGet();
+            try {
+              dispatcher.dispatch(route, http);
+            } finally {
+              runningRequestCount.decrementAndGet();
+            }
           });
     }
   }

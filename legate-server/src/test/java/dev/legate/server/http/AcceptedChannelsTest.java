@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import java.util.ArrayList;
+import com.google.common.io.Closer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +22,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class AcceptedChannelsTest {
-  private final AcceptedChannels channels = new AcceptedChannels();
+  private static final int MAX_COUNT = 20;
+
+  private final AcceptedChannels channels = new AcceptedChannels(MAX_COUNT);
   private Server server;
 
   @AfterEach
@@ -58,6 +62,21 @@ class AcceptedChannelsTest {
 
     assertThat(closures.await(1, MINUTES)).isTrue();
     assertThat(channels.isEmpty()).isTrue();
+  }
+
+  @Test
+  void closesConnectionsOnlyBeyondTheLimit() throws Exception {
+    int port = startServer(new CountDownLatch(0));
+    try (Closer sockets = Closer.create()) {
+      List<Socket> clients = new ArrayList<>();
+      for (int index = 0; index <= MAX_COUNT; index++) {
+        clients.add(sockets.register(new Socket(InetAddress.getLoopbackAddress(), port)));
+      }
+
+      assertThat(clients.removeLast().getInputStream().read()).isEqualTo(-1);
+      clients.getLast().getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+      assertThat(clients.getLast().getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 404");
+    }
   }
 
   private static IOException requestUntilFailure(int port) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.git;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -245,6 +246,38 @@ class NodeLifecycleTest {
 
     assertThat(developers)
         .allSatisfy(developer -> assertThat(developer).succeedsWithin(TestCluster.TIMEOUT));
+  }
+
+  @Test
+  void stoppingNodeWaitsForARequestWhoseClientPauses() throws IOException, InterruptedException {
+    TestNode node = cluster.primary().node(3);
+    String body = "{\"name\": \"paused\"}";
+    String head =
+        """
+        POST /api/v3/user/repos HTTP/1.1\r
+        Host: localhost\r
+        Authorization: token %s\r
+        Expect: 100-continue\r
+        Content-Length: %d\r
+        \r
+        """
+            .formatted(user.token(), body.length());
+    try (Socket socket = new Socket(node.url().getHost(), node.url().getPort())) {
+      socket.getOutputStream().write(head.getBytes(US_ASCII));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+      var stop = CompletableFuture.runAsync(cluster.process(node)::stop, Thread.ofPlatform()::start);
+      try {
+        await().atMost(TestCluster.TIMEOUT).until(() -> !node.anonymousApi().isAvailable("/healthz"));
+        Thread.sleep(Duration.ofSeconds(2));
+        socket.getOutputStream().write(body.getBytes(US_ASCII));
+
+        assertThat(socket.getInputStream()).asString(US_ASCII).contains("HTTP/1.1 201");
+      } finally {
+        stop.join();
+        cluster.startNode(node);
+        cluster.awaitReady(node);
+      }
+    }
   }
 
   @Test
