@@ -90,13 +90,14 @@ final class WithdrawalPolicy {
     long bestLinkMicros =
         own.getLinkLatencyMicrosMap().values().stream().min(Long::compare).orElse(0L);
     return compareLatency(
-                "network",
-                bestLinkMicros,
-                peers.stream()
-                    .flatMap(peer ->
-                        Maps.filterKeys(peer.getLinkLatencyMicrosMap(), node -> !node.equals(self))
-                            .values()
-                            .stream()), /* tolerance= */ 1);
+        "network",
+        bestLinkMicros,
+        peers.stream()
+            .flatMap(peer ->
+                Maps.filterKeys(peer.getLinkLatencyMicrosMap(), node -> !node.equals(self))
+                    .values()
+                    .stream()),
+        /* tolerance= */ 1);
   }
 
   private Optional<String> compareLatency(
@@ -107,7 +108,9 @@ final class WithdrawalPolicy {
     }
     long baselineMicros = sorted.get(sorted.size() / 2);
     long limitMicros =
-        tolerance * (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros) / (reason.isPresent() ? 2 : 1);
+        tolerance
+            * (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros)
+            / (reason.isPresent() ? 2 : 1);
     return ownMicros > limitMicros
         ? Optional.of(
             "its %s latency is %.1f ms, and that of its peers %.1f ms"

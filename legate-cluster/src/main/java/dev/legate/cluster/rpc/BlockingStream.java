@@ -73,7 +73,7 @@ abstract class BlockingStream<S, R> implements RpcStream<S, R> {
 
   @Override
   public final @Nullable R receive(Duration timeout) {
-    waitUntil(() -> !received.isEmpty() || inputEnded || failure != null, timeout);
+    waitUntil(this::hasInput, timeout);
     R message;
     lock.lock();
     try {
@@ -88,6 +88,11 @@ abstract class BlockingStream<S, R> implements RpcStream<S, R> {
       requestMessage();
     }
     return message;
+  }
+
+  @Override
+  public final boolean awaitInput(Duration timeout) {
+    return tryWaitUntil(this::hasInput, timeout);
   }
 
   @Override
@@ -153,27 +158,37 @@ abstract class BlockingStream<S, R> implements RpcStream<S, R> {
     }
   }
 
+  private boolean hasInput() {
+    return !received.isEmpty() || inputEnded || failure != null;
+  }
+
   /** Returns once {@code condition} holds, or after aborting the call. */
   private void waitUntil(BooleanSupplier condition, Duration timeout) {
-    Status status = Status.OK;
+    if (!tryWaitUntil(condition, timeout)) {
+      abort(Status.DEADLINE_EXCEEDED.withDescription("no progress for " + timeout), new Metadata());
+    }
+  }
+
+  /** Returns false after {@code timeout}. An interrupt aborts the call. */
+  private boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
+    InterruptedException interrupt;
     lock.lock();
     try {
       long remainingNanos = timeout.toNanos();
       while (!condition.getAsBoolean()) {
         if (remainingNanos <= 0) {
-          status = Status.DEADLINE_EXCEEDED.withDescription("no progress for " + timeout);
-          break;
+          return false;
         }
         remainingNanos = changed.awaitNanos(remainingNanos);
       }
+      return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      status = Status.CANCELLED.withDescription("interrupted").withCause(e);
+      interrupt = e;
     } finally {
       lock.unlock();
     }
-    if (!status.isOk()) {
-      abort(status, new Metadata());
-    }
+    abort(Status.CANCELLED.withDescription("interrupted").withCause(interrupt), new Metadata());
+    return true;
   }
 }

@@ -15,6 +15,9 @@ public interface RpcStream<S, R> extends AutoCloseable {
   /** Returns the next message, or null once the peer has finished sending. */
   @Nullable R receive(Duration timeout);
 
+  /** Returns whether {@link #receive} would not block. This timeout leaves the call open. */
+  boolean awaitInput(Duration timeout);
+
   /** Tells the peer that no message follows. On the server this completes the call. */
   void finishSending();
 

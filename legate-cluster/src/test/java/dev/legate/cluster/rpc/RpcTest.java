@@ -110,6 +110,23 @@ class RpcTest {
   }
 
   @Test
+  void awaitingInputLeavesCallOpenAfterItsTimeout() {
+    var method = RpcMethod.streaming("Test/Echo", EMPTY, EMPTY).allowOtherSites();
+    server.registerStream(method, (_, stream) -> stream.send(stream.receive(TIMEOUT), TIMEOUT));
+    RpcChannel channel =
+        client.getChannel(
+            new NodeIdentity("frankfurt", "a"), "127.0.0.1", server.getPort(), "test");
+
+    try (var stream = channel.openStream(method)) {
+      assertThat(stream.awaitInput(Duration.ofMillis(1))).isFalse();
+      stream.send(StringValue.of("late"), TIMEOUT);
+
+      assertThat(stream.awaitInput(TIMEOUT)).isTrue();
+      assertThat(stream.receive(Duration.ZERO)).isEqualTo(StringValue.of("late"));
+    }
+  }
+
+  @Test
   void ignoresProxySettingsOfJvm() {
     server.register(ANY_SITE, (_, _) -> StringValue.of("direct"));
     ProxySelector previous = ProxySelector.getDefault();

@@ -7,8 +7,8 @@ import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.util.IO;
 
 /**
- * Limits and closes the sockets of a connector. A stopping Jetty leaks those that have no endpoint yet. A node
- * can restart inside its process, so their clients would wait forever.
+ * Limits and closes the sockets of a connector. A stopping Jetty leaks those that have no endpoint
+ * yet. A node can restart inside its process, so their clients would wait forever.
  */
 final class AcceptedChannels implements SelectorManager.AcceptListener, AutoCloseable {
   private final Set<SelectableChannel> channels = ConcurrentHashMap.newKeySet();

@@ -122,7 +122,7 @@ final class NodeProxy {
       return false;
     }
     try {
-      return exchange.trySend(stream.get());
+      return exchange.trySend(stream.get(), () -> cluster.isHealthy(node));
     } catch (RpcException e) {
       String message = "node %s failed while it served the request".formatted(node);
       throw route.isWrite()

@@ -31,7 +31,7 @@ public final class ProjectHolders {
   /**
    * Has another node serve the request and returns true, unless this node holds the project.
    *
-   * @param load orders the holders; among equals the leader comes first
+   * @param load orders the healthy holders; among equals the leader comes first
    */
   public static boolean forwardUnlessLocal(
       SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
@@ -41,7 +41,11 @@ public final class ProjectHolders {
       List<String> candidates = new ArrayList<>(cluster.locate(access.projectId()).nodes());
       candidates.remove(cluster.nodeName());
       while (!candidates.isEmpty()) {
-        String node = Collections.min(candidates, Comparator.comparingInt(load));
+        String node =
+            Collections.min(
+                candidates,
+                Comparator.comparing((String name) -> !cluster.isHealthy(name))
+                    .thenComparingInt(load));
         candidates.remove(node);
         if (forwarder.tryForward(node)) {
           return true;

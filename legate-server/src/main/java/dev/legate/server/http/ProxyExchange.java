@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
@@ -20,10 +21,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a client's request to another node, and that node's response to the client. */
 final class ProxyExchange {
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final RequestContext request;
   private final boolean isDownload;
   private final Duration idleTimeout;
@@ -50,7 +54,10 @@ final class ProxyExchange {
    *
    * @throws RpcException if the node failed after it may have begun to execute the request
    */
-  boolean trySend(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
+  boolean trySend(RpcStream<ProxyRequestPart, ProxyResponsePart> stream, BooleanSupplier nodeHealth)
+      throws IOException {
+    // A download leaves a failing node only once, so that a starved site still completes it.
+    boolean mayLeaveNode = isDownload && firstPart == null && nodeHealth.getAsBoolean();
     if (firstPart == null) {
       firstPart = readFirstPart();
     }
@@ -62,6 +69,9 @@ final class ProxyExchange {
       }
       stream.send(firstPart, idleTimeout);
       sent = true;
+      if (mayLeaveNode && !awaitReplyWhileHealthy(stream, nodeHealth)) {
+        return false;
+      }
       reply = stream.receive(idleTimeout);
     } catch (RpcException e) {
       if (sent && !isDownload) {
@@ -84,6 +94,16 @@ final class ProxyExchange {
     while (!reply.getLast()) {
       reply = receivePart(stream);
       copyResponsePart(reply);
+    }
+    return true;
+  }
+
+  private boolean awaitReplyWhileHealthy(RpcStream<?, ?> stream, BooleanSupplier nodeHealth) {
+    Deadline deadline = Deadline.after(idleTimeout);
+    while (!stream.awaitInput(HEALTH_CHECK_INTERVAL)) {
+      if (!nodeHealth.getAsBoolean() || deadline.isExpired()) {
+        return false;
+      }
     }
     return true;
   }

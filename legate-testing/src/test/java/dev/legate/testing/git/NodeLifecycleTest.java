@@ -1,6 +1,5 @@
 package dev.legate.testing.git;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -265,9 +265,12 @@ class NodeLifecycleTest {
     try (Socket socket = new Socket(node.url().getHost(), node.url().getPort())) {
       socket.getOutputStream().write(head.getBytes(US_ASCII));
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
-      var stop = CompletableFuture.runAsync(cluster.process(node)::stop, Thread.ofPlatform()::start);
+      var stop =
+          CompletableFuture.runAsync(cluster.process(node)::stop, Thread.ofPlatform()::start);
       try {
-        await().atMost(TestCluster.TIMEOUT).until(() -> !node.anonymousApi().isAvailable("/healthz"));
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> !node.anonymousApi().isAvailable("/healthz"));
         Thread.sleep(Duration.ofSeconds(2));
         socket.getOutputStream().write(body.getBytes(US_ASCII));
 
