@@ -30,13 +30,28 @@ class PackCollectorTest {
       site.write("a", PROJECT_ID, "key", "value");
       site.stop("c");
       ProjectObjects objects = site.getNode("a").getObjects(PROJECT_ID);
-      StoredFile pack = StoredFile.newBuilder().setSha256(Hashing.sha256().hashBytes(CONTENT).toString()).setSize(CONTENT.length).build();
+      StoredFile pack =
+          StoredFile.newBuilder()
+              .setSha256(Hashing.sha256().hashBytes(CONTENT).toString())
+              .setSize(CONTENT.length)
+              .build();
       objects.files().receive(pack, 0, new ByteArrayInputStream(CONTENT));
-      Path path = site.getSettings("a").storeDirectory().resolve("shards/%d/%d/%s.pack".formatted(site.getNode("a").locate(PROJECT_ID).shardId(), PROJECT_ID, pack.getSha256()));
+      Path path =
+          site.getSettings("a")
+              .storeDirectory()
+              .resolve(
+                  "shards/%d/%d/%s.pack"
+                      .formatted(
+                          site.getNode("a").locate(PROJECT_ID).shardId(),
+                          PROJECT_ID,
+                          pack.getSha256()));
 
       Closures.discardPayload(objects, ObjectPayload.newBuilder().addFiles(pack).build());
 
-      await().atMost(TestSite.TIMEOUT).during(GRACE_PERIOD.multipliedBy(4)).untilAsserted(() -> assertThat(path).exists());
+      await()
+          .atMost(TestSite.TIMEOUT)
+          .during(GRACE_PERIOD.multipliedBy(4))
+          .untilAsserted(() -> assertThat(path).exists());
       site.start("c");
       await().atMost(TestSite.TIMEOUT).untilAsserted(() -> assertThat(path).doesNotExist());
     }

@@ -168,9 +168,14 @@ final class TestSite implements AutoCloseable {
         node, new StorageConfig(16 << 20, 1 << 20, 1 << 20, 1L << 60, 512, 1 << 20, 1, day, day));
   }
 
-  void setOrphanGracePeriod(String node, Duration gracePeriod) { storageConfigs.put(node, new StorageConfig(16 << 20, 1 << 20, 1 << 20, 0, 512, 1 << 20, 1, Duration.ofDays(1), gracePeriod)); }
+  void setOrphanGracePeriod(String node, Duration gracePeriod) {
+    storageConfigs.put(
+        node,
+        new StorageConfig(
+            16 << 20, 1 << 20, 1 << 20, 0, 512, 1 << 20, 1, Duration.ofDays(1), gracePeriod));
+  }
 
-NodeStore openStore(String node) throws IOException {
+  NodeStore openStore(String node) throws IOException {
     return DataDirectory.openStore(
         settings.get(node),
         storageConfigs.getOrDefault(node, StorageConfig.defaults()),

@@ -83,7 +83,8 @@ final class CatalogMaintenance implements AutoCloseable {
       }
       hasFirstAdmin = true;
     }
-    if (isCoordinator() && federation.sites().stream().allMatch(federation::isConnected)) {
+    boolean leader = cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
+    if (leader && federation.sites().stream().allMatch(federation::isConnected)) {
       closer.resumeClosings();
     }
     if (nextPurge.isExpired()) {
@@ -91,7 +92,7 @@ final class CatalogMaintenance implements AutoCloseable {
           Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));
       catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
     }
-    return isCoordinator() && !catalog.view().listClosingProjects().isEmpty();
+    return leader && !catalog.view().listClosingProjects().isEmpty();
   }
 
   private boolean isCoordinator() {

@@ -35,6 +35,8 @@ final class ProjectCloser {
 
   private static final SiteMethod<Empty, BoolValue> ADVANCE_CLOSING =
       new SiteMethod<>("catalog.advanceClosing", Empty.parser(), BoolValue.parser());
+  private static final SiteMethod<Empty, Empty> CONFIRM_CLOSING =
+      new SiteMethod<>("catalog.confirmClosing", Empty.parser(), Empty.parser());
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -48,6 +50,7 @@ final class ProjectCloser {
     this.federation = federation;
     federation.register(
         ADVANCE_CLOSING, (_, projectId, _) -> BoolValue.of(advanceClosing(projectId)));
+    federation.register(CONFIRM_CLOSING, (_, projectId, _) -> confirmClosing(projectId));
   }
 
   /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
@@ -61,9 +64,42 @@ final class ProjectCloser {
     return catalog.syncView().requireProject(project.getId());
   }
 
-  /** Continues the closings that a cut or a crash has interrupted. */
+  /** Continues the closings that a cut, a crash or a restore has interrupted. */
   void resumeClosings() {
-    catalog.view().listClosingProjects().forEach(this::requestAdvance);
+    for (Project project : catalog.view().listClosingProjects()) {
+      if (federation.isPrimary()) {
+        requestAdvance(project);
+      } else {
+        requestConfirmation(project);
+      }
+    }
+  }
+
+  private void requestConfirmation(Project project) {
+    try {
+      var _ =
+          federation.call(
+              federation.site(), project.getId(), CONFIRM_CLOSING, Empty.getDefaultInstance());
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("The confirmation is delayed: projectId={}", project.getId(), e);
+    }
+  }
+
+  /**
+   * A replica confirms in the commit that applies the request, unless it is recovering and may not
+   * write. Any adoption of its incarnation makes up for that.
+   */
+  private Empty confirmClosing(long projectId) {
+    if (cluster.readStale(
+        projectId,
+        view ->
+            view.isClosed()
+                && view.findSite(view.site()).filter(site -> !site.getClosed()).isPresent())) {
+      requireAccepted(
+          federation.execute(
+              Command.newBuilder().setProjectId(projectId).setAdoptIncarnation(true).build()));
+    }
+    return Empty.getDefaultInstance();
   }
 
   @CanIgnoreReturnValue

@@ -4,10 +4,13 @@ import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
@@ -15,9 +18,12 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,7 +64,7 @@ class RestoreTest {
           assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status())
               .isEqualTo(503);
           cluster.healLink();
-          awaitRecovery(site, user);
+          deleteProjectsDuringRecovery(cluster, site, user);
           pushes.awaitProgress();
           pushes.stopAndVerify(List.of(liveSite));
           cluster.awaitConvergence();
@@ -187,6 +193,32 @@ class RestoreTest {
     main.push(cluster.primary());
     cluster.awaitConvergence();
     return main;
+  }
+
+  /** The requests reach a recovering replica, which can confirm them only afterwards. */
+  private static void deleteProjectsDuringRecovery(
+      TestCluster cluster, TestSite site, TestUser user) {
+    RestClient api = cluster.primary().api(user);
+    List<String> paths = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      await()
+          .atMost(ClusterClient.TIMEOUT)
+          .pollInterval(Duration.ofMillis(500))
+          .until(() -> {
+            if (site.equals(cluster.replica())) {
+              String path =
+                  "/api/v3/repos/"
+                      + api.post("/api/v3/user/repos", Map.of("name", "deleted-" + paths.size()))
+                          .path("full_name")
+                          .asText();
+              paths.add(path);
+              executor.execute(() -> api.send("DELETE", path, null));
+            }
+            return !site.api(user).get(STATUS_PATH).path("recovering").asBoolean();
+          });
+    }
+    paths.forEach(path ->
+        waitUntil("the deletion of " + path, () -> api.send("GET", path, null).status() == 404));
   }
 
   private static void awaitRecovery(TestSite site, TestUser user) {
