@@ -386,6 +386,48 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/purges:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listPurges
+      summary: List the purged objects, and which sites still have them
+      tags: [Replication]
+      x-access: admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Purge"}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/purges/{sha}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - {name: sha, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: purgeObject
+      summary: Remove a blob or a commit from every site, and refuse pushes of it
+      tags: [Replication]
+      x-access: admin
+      responses:
+        "202":
+          description: Started
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Purge"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deletePurge
+      summary: Accept pushes of a purged object again
+      tags: [Replication]
+      x-access: admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/review-numbers/skip:
     parameters:
       - $ref: "#/components/parameters/owner"
@@ -1519,6 +1561,15 @@ components:
         site: {type: string}
         pendingRecords: {type: integer}
         pendingBytes: {type: integer}
+    Purge:
+      type: object
+      required: [objectId, user, site, time, sites]
+      properties:
+        objectId: {type: string}
+        user: {type: string}
+        site: {type: string}
+        time: {type: string, format: date-time}
+        sites: {type: object, additionalProperties: {type: string, enum: [pending, removed, unreachable]}}
     NumberReserve:
       type: object
       properties:

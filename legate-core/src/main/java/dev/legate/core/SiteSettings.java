@@ -34,6 +34,16 @@ public final class SiteSettings {
     return Long.parseLong(splitKey(setting).get(1));
   }
 
+  /** Returns the part of the key that follows the entity, if any. */
+  public static Optional<String> findSubject(SiteSetting setting) {
+    return splitKey(setting).stream().skip(2).findFirst();
+  }
+
+  /** Returns a number that changes whenever any site's setting does. */
+  public long getLogPosition() {
+    return view.log().state().getPosition();
+  }
+
   public Optional<ByteString> find(String key) {
     return view.tables()
         .find(SETTINGS, Key.of(view.site() + "/" + key))
@@ -51,6 +61,16 @@ public final class SiteSettings {
     return values.values().stream().filter(value -> !value.isEmpty()).toList();
   }
 
+  /** Like {@link #list}, for all sites including retired ones. */
+  public List<ByteString> listAtAllSites(String prefix) {
+    return view.state().getSitesList().stream()
+        .flatMap(site ->
+            view.tables().list(SETTINGS, Key.ofPrefix(site.getName() + "/" + prefix)).stream())
+        .map(SiteSetting::getValue)
+        .filter(value -> !value.isEmpty())
+        .toList();
+  }
+
   static void write(CommandContext context, LocalMutation mutation) {
     LocalView.requireExpectedValue(mutation, new SiteSettings(context.view())::find);
     context.emit(
@@ -66,6 +86,6 @@ public final class SiteSettings {
   }
 
   private static List<String> splitKey(SiteSetting setting) {
-    return Splitter.on('/').splitToList(setting.getKey());
+    return Splitter.on('/').limit(3).splitToList(setting.getKey());
   }
 }

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +168,13 @@ public final class ProjectObjects {
   public Optional<PruneObjects> planPrune() throws IOException {
     try (var _ = shard.getResources().startMaintenance()) {
       return PrunePlanner.plan(this);
+    }
+  }
+
+  /** Like {@link #planPrune} for {@code ids} and all that reaches them, whatever was delivered. */
+  public Optional<PruneObjects> planPurge(Set<ObjectId> ids) throws IOException {
+    try (var _ = shard.getResources().startMaintenance()) {
+      return PrunePlanner.planPurge(this, ids);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.legate.storage;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
@@ -11,8 +8,6 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.stream.Records;
-import dev.legate.storage.admission.Reservation;
-import dev.legate.storage.ingest.Referents;
 import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
@@ -23,7 +18,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,18 +26,18 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Finds the objects that a site may drop. The roots are all refs and everything that a retained log
- * record mentions, which pins the outbox and the history of the retention window.
+ * record mentions, which pins the outbox and the history of the retention window. A purge ignores
+ * the delivered records, and drops only what reaches a purged object.
  */
 final class PrunePlanner {
   /** Keeps the command within one Raft entry. */
   private static final int MAX_OBJECT_COUNT = 40_000;
 
   private static final int MAX_CATCH_UP_ROUNDS = 10;
-  private static final int HEAP_BYTES_PER_ID = 40;
-  private static final int HEAP_BYTES_PER_FRAME = 120;
 
   private final ProjectObjects project;
   private final TieredObjectReader reader;
+  private final Set<ObjectId> purgedIds;
   private final Reachability search;
   private final ObjectSet reachable;
 
@@ -52,7 +46,9 @@ final class PrunePlanner {
 
   private long markedPosition;
 
-  private PrunePlanner(ProjectObjects project, TieredObjectReader reader) throws IOException {
+  private PrunePlanner(ProjectObjects project, TieredObjectReader reader, Set<ObjectId> purgedIds)
+      throws IOException {
+    this.purgedIds = purgedIds;
     search = Reachability.withoutBitmaps(reader);
     reachable = search.newSet();
     visited = search.newSet();
@@ -66,6 +62,16 @@ final class PrunePlanner {
 
   static Optional<PruneObjects> plan(ProjectObjects project, int maxObjectCount)
       throws IOException {
+    return plan(project, maxObjectCount, Set.of());
+  }
+
+  static Optional<PruneObjects> planPurge(ProjectObjects project, Set<ObjectId> purgedIds)
+      throws IOException {
+    return plan(project, MAX_OBJECT_COUNT, purgedIds);
+  }
+
+  private static Optional<PruneObjects> plan(
+      ProjectObjects project, int maxObjectCount, Set<ObjectId> purgedIds) throws IOException {
     Inventory inventory;
     Iterable<ObjectId> candidates;
     // Listed before the roots, so that objects which arrive during the walk are never candidates.
@@ -79,13 +85,15 @@ final class PrunePlanner {
     }
     try (TieredObjectReader reader = project.getSource().newReader()) {
 
-      return new PrunePlanner(project, reader)
+      return new PrunePlanner(project, reader, purgedIds)
           .selectUnreachable(candidates, inventory, maxObjectCount);
     }
   }
 
   private Optional<PruneObjects> selectUnreachable(
       Iterable<ObjectId> candidates, Inventory initial, int maxObjectCount) throws IOException {
+    long purgedPosition = purgedIds.isEmpty() ? 0 : readDeliveredPosition();
+    markedPosition = purgedPosition;
     markRoots(true);
     Deque<ObjectId> unreachable = sortReferrersFirst(candidates, maxObjectCount);
     Inventory inventory = initial;
@@ -110,6 +118,7 @@ final class PrunePlanner {
             PruneObjects.newBuilder()
                 .setExpectedLogPosition(markedPosition)
                 .setExpectedPruneEpoch(initial.log().getPruneEpoch())
+                .setPurgedPosition(purgedPosition)
                 .addAllObjectIds(ids)
                 .build());
   }
@@ -131,9 +140,16 @@ final class PrunePlanner {
     return current;
   }
 
+  private long readDeliveredPosition() {
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      return snapshot.getProjectView(project.getProjectId()).log().getDeliveredPosition();
+    }
+  }
+
   /** Marks what the log entries after {@link #markedPosition} reach. */
   private void markRoots(boolean includeRefs) throws IOException {
     ObjectSet pending = search.newSet();
+    ObjectSet mentioned = search.newSet();
     List<StoredFile> files = new ArrayList<>();
     long position;
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
@@ -147,11 +163,17 @@ final class PrunePlanner {
               markedPosition + 1,
               logged -> {
                 ObjectPayload payload = view.log().getPayload(logged);
-                addRoots(logged.record(), payload, pending);
+                addRoots(logged.record(), payload, mentioned);
                 files.addAll(payload.getFilesList());
                 return true;
               });
       position = view.log().state().getPosition();
+    }
+    for (ObjectId id : mentioned.listIds()) {
+      // A retained record can name a purged commit.
+      if (reader.has(id)) {
+        pending.add(id);
+      }
     }
     mark(pending.listIds());
     for (StoredFile file : files) {
@@ -182,40 +204,22 @@ final class PrunePlanner {
    */
   private Deque<ObjectId> sortReferrersFirst(Iterable<ObjectId> candidates, int maxCount)
       throws IOException {
-    record Frame(ObjectId id, Iterator<ObjectId> referents, Reservation memory) {}
+    Referrers referrers = new Referrers(project, reader, purgedIds);
     Deque<ObjectId> sorted = new ArrayDeque<>();
-
-    Deque<Frame> stack = new ArrayDeque<>();
-    Iterator<ObjectId> roots = candidates.iterator();
-    while (roots.hasNext() || !stack.isEmpty()) {
-      Iterator<ObjectId> current = stack.isEmpty() ? roots : stack.getFirst().referents();
-      if (current.hasNext()) {
-        ObjectId id = current.next();
-        if (!reachable.contains(id) && visited.add(id) && reader.has(id)) {
-          List<ObjectId> referents = listReferents(id);
-          stack.push(
-              new Frame(
-                  id,
-                  referents.iterator(),
-                  project
-                      .getSource()
-                      .getTask()
-                      .newReservation()
-                      .add(HEAP_BYTES_PER_FRAME + (long) HEAP_BYTES_PER_ID * referents.size())));
-        }
-      } else {
-        stack.getFirst().memory().close();
-        sorted.addFirst(stack.pop().id());
-        if (sorted.size() > maxCount) {
-          sorted.removeLast();
-        }
-      }
-    }
+    new PostOrderWalk(project, reader)
+        .visitAll(
+            candidates,
+            id ->
+                !reachable.contains(id)
+                    && visited.add(id)
+                    && reader.has(id)
+                    && (purgedIds.isEmpty() || referrers.reachesTarget(id)),
+            (id, _) -> {
+              sorted.addFirst(id);
+              if (sorted.size() > maxCount) {
+                sorted.removeLast();
+              }
+            });
     return sorted;
-  }
-
-  private List<ObjectId> listReferents(ObjectId id) throws IOException {
-    int type = reader.findType(id);
-    return type == OBJ_BLOB || type == OBJ_BAD ? List.of() : Referents.list(reader.open(id));
   }
 }

@@ -4,6 +4,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ public final class Quarantine implements AutoCloseable {
   /** Refuses the push if it contains a blob above {@code maxBytes}. */
   public void checkBlobSizes(long maxBytes) {
     pack.checkBlobSizes(maxBytes);
+  }
+
+  /** Returns whether the push has sent the object. */
+  public boolean contains(ObjectId id) {
+    return pack.findOffset(id) >= 0;
   }
 
   /** Reads the pushed objects and the project's store. */

@@ -18,6 +18,7 @@ import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +47,24 @@ class PruneTest extends StoreFixture {
   @Test
   void retainedRecordsPinTheirObjects() throws IOException {
     assertThat(node.objects.planPrune()).isEmpty();
+  }
+
+  @Test
+  void purgeDropsWhatReachesItsObjectDespiteRetainedRecords() throws IOException {
+    ObjectId child = pushEdits("child", 1);
+    node.acknowledgeAll();
+    assertThat(node.objects.planPurge(Set.of(abandoned))).as("with a ref").isEmpty();
+    node.deleteBranch("child");
+    assertThat(node.objects.planPurge(Set.of(abandoned))).as("with a pending record").isEmpty();
+    node.acknowledgeAll();
+
+    node.prune(node.objects.planPurge(Set.of(abandoned)).orElseThrow());
+    awaitRepack();
+
+    assertThat(node.has(abandoned) || node.has(child)).isFalse();
+    assertThat(node.getView().log().needsSnapshot(VersionVector.getDefaultInstance())).isTrue();
+    node.prune(node.objects.planPrune().orElseThrow());
+    node.verifyClone(kept);
   }
 
   @Test

@@ -77,6 +77,10 @@ final class ReviewChanges {
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case AUTO_MERGE -> applyAutoMerge(change.getAutoMerge());
+      case PURGED_REVISION -> {
+        context.checkFromOwner(Reviews.getScope(view.getReview(number)));
+        putRevision(change.getPurgedRevision());
+      }
       case QUEUE_ENTRY -> applyQueueEntry(change.getQueueEntry());
       case EVENT -> {
         appendEvent(change.getEvent());
@@ -115,6 +119,8 @@ final class ReviewChanges {
     if (previous.isEmpty()
         || !previous.get().getCurrentRevision().equals(review.getCurrentRevision())) {
       putRevision(review.getCurrentRevision());
+      Refs.putReviewRef(context, Reviews.formatHeadRef(number), Reviews.getHeadId(review));
+      Refs.advancePushTime(context);
     }
     for (ReviewEvent event : update.getEventsList()) {
       appendEvent(event);
@@ -141,9 +147,7 @@ final class ReviewChanges {
     String headId = revision.getHeadId();
     tables.put(ReviewTables.REVISIONS, Key.of(number).add(revision.getNumber()), revision);
     putIndexKey(ReviewIndex.byHead(headId).add(number));
-    Refs.putReviewRef(context, Reviews.formatHeadRef(number), headId);
     Refs.putReviewRef(context, Reviews.formatRevisionRef(number, revision.getNumber()), headId);
-    Refs.advancePushTime(context);
   }
 
   private void applyComment(Comment comment) {

@@ -37,7 +37,14 @@ final class ReviewRescue {
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION, RELEASE ->
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
-      case ATTENTION, STATUS, AUTO_MERGE, QUEUE_ENTRY, MERGE_PREVIEW_ID, EVENT, KIND_NOT_SET -> {}
+      case ATTENTION,
+          STATUS,
+          AUTO_MERGE,
+          QUEUE_ENTRY,
+          PURGED_REVISION,
+          MERGE_PREVIEW_ID,
+          EVENT,
+          KIND_NOT_SET -> {}
     }
   }
 

@@ -53,6 +53,8 @@ public final class ReviewStateMachine {
       case SUBMIT_AUTO_MERGE ->
           AutoMerges.submit(context, review.get(), command.getSubmitAutoMerge());
       case CANCEL_ALL_AUTO_MERGES -> AutoMerges.cancelAll(context, review.get());
+      case PURGE_REVISION ->
+          RevisionPurges.replaceHead(context, review.get(), command.getPurgeRevision());
       case ENQUEUE -> MergeQueueHandler.enqueueReview(context, review.get(), command.getEnqueue());
       case REPLACE_QUEUE_ENTRY ->
           MergeQueueHandler.replaceEntry(context, review.get(), command.getReplaceQueueEntry());

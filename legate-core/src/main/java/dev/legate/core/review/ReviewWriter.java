@@ -112,6 +112,11 @@ final class ReviewWriter {
     }
   }
 
+  void closeWithRevision(Revision replacement) {
+    review.setCurrentRevision(replacement);
+    closeIfOpen();
+  }
+
   void setLoan(ReviewLoan.Builder loan) {
     review.setLoan(loan);
   }
@@ -185,6 +190,10 @@ final class ReviewWriter {
   /** The review stays under the lease of the branch's name, so it can follow a restored branch. */
   void recordSourceDeletion() {
     addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
+    closeIfOpen();
+  }
+
+  private void closeIfOpen() {
     if (Reviews.isOpen(review)) {
       applyEdit(ReviewEdit.newBuilder().setClosed(true).build());
     }

@@ -184,9 +184,19 @@ public final class LogView {
 
   /** Returns whether a peer at {@code peerVector} lacks records that this log has trimmed. */
   public boolean needsSnapshot(VersionVector peerVector) {
-    long trimmedPosition = state().getPayloadTrimmedPosition();
+    long trimmedPosition =
+        Math.max(state().getPayloadTrimmedPosition(), state().getPurgedPosition());
     return streamFirstMissingPositions(peerVector)
         .anyMatch(position -> position <= trimmedPosition);
+  }
+
+  /** Returns the position up to which every peer has acknowledged all entries. */
+  public long getDeliveredPosition() {
+    return state().getOutboxesMap().values().stream()
+        .flatMapToLong(outbox -> streamFirstMissingPositions(outbox.getAcknowledged()))
+        .map(position -> Math.max(0, position - 1))
+        .min()
+        .orElse(state().getPosition());
   }
 
   /** For each stream in which the peer is behind: its next record's position, or 0 if gone. */

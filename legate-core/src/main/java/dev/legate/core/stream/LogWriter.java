@@ -154,7 +154,10 @@ public final class LogWriter {
           "the project changed after reachability was computed at position %d"
               .formatted(prune.getExpectedLogPosition()));
     }
-    putState(state.toBuilder().setPruneEpoch(state.getPruneEpoch() + 1));
+    putState(
+        state.toBuilder()
+            .setPruneEpoch(state.getPruneEpoch() + 1)
+            .setPurgedPosition(Math.max(state.getPurgedPosition(), prune.getPurgedPosition())));
   }
 
   /** Stops the project's streams, or resumes them if {@code reason} is empty. */

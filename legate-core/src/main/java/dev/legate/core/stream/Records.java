@@ -39,6 +39,7 @@ public final class Records {
         .flatMap(change ->
             Stream.of(
                 change.getRef().getNewId(),
+                change.getReview().getPurgedRevision().getHeadId(),
                 change.getReview().getUpdate().getReview().getCurrentRevision().getHeadId(),
                 change.getReview().getMergePreviewId()))
         .filter(id -> !id.isEmpty())

@@ -177,6 +177,8 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
       ReviewView reviews = new ReviewView(frankfurt.view());
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
+      measureOnReview(
+          command -> command.getPurgeRevisionBuilder().setNumber(1).setHeadId("b".repeat(40)));
       measureOnReview(command -> command.setEnqueue(stamp));
       MergeQueueEntry entry =
           new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();

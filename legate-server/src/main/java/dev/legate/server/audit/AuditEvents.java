@@ -170,8 +170,11 @@ final class AuditEvents {
 
   private ObjectNode describeSetting(SiteSetting setting) {
     String action = setting.getValue().isEmpty() ? ".remove" : ".set";
-    return createEvent(SiteSettings.getFeature(setting) + action)
-        .put("target", getName(SiteSettings.getEntityId(setting)));
+    ObjectNode event =
+        createEvent(SiteSettings.getFeature(setting) + action)
+            .put("target", getName(SiteSettings.getEntityId(setting)));
+    SiteSettings.findSubject(setting).ifPresent(subject -> event.put("subject", subject));
+    return event;
   }
 
   private ObjectNode describeCatalogChange(CatalogChange change) {

@@ -194,6 +194,8 @@ public final class FetchService {
           Hashing.sha256()
               .newHasher()
               .putLong(access.projectId())
+              // A purged object must not be served from the cache.
+              .putLong(project.view().log().state().getPruneEpoch())
               .putLong(listing.computeTagDigest())
               .putBytes(command.encode())
               .hash();

@@ -5,6 +5,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.http.Routes;
+import dev.legate.server.purge.PurgeList;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.admission.Admission;
@@ -37,6 +38,7 @@ public final class GitModule {
             rescueNotices,
             defaultBranches,
             new PushRedirector(cluster, federation, redirectSettings),
+            new PurgeList(catalog),
             new PushAdvertiser(cluster, listings),
             admission,
             meters);

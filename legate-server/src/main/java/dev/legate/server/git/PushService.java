@@ -11,6 +11,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.DefaultBranches;
+import dev.legate.server.purge.PurgeList;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.Quarantine;
@@ -44,6 +45,7 @@ public final class PushService {
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
   private final PushRedirector redirector;
+  private final PurgeList purges;
   private final PushAdvertiser advertiser;
 
   private final Admission admission;
@@ -57,6 +59,7 @@ public final class PushService {
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
       PushRedirector redirector,
+      PurgeList purges,
       PushAdvertiser advertiser,
       Admission admission,
       MeterRegistry meters) {
@@ -66,6 +69,7 @@ public final class PushService {
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
     this.redirector = redirector;
+    this.purges = purges;
     this.advertiser = advertiser;
     this.admission = admission;
     acceptedPushes = createTimer(meters, "accepted");
@@ -165,6 +169,9 @@ public final class PushService {
     PushRequest request = push.request();
     List<ObjectId> tips = request.listTips();
     try (Quarantine quarantine = tips.isEmpty() ? null : project.objects().ingest(pack, tips)) {
+      if (quarantine != null) {
+        purges.requireNoPurgedObject(push.access().projectId(), quarantine);
+      }
       long maxBlobBytes = push.access().project().getMaxBlobBytes();
       if (quarantine != null && maxBlobBytes > 0) {
         quarantine.checkBlobSizes(maxBlobBytes);

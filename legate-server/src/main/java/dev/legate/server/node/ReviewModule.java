@@ -23,6 +23,9 @@ import dev.legate.server.pulls.ReviewWebhookEvents;
 import dev.legate.server.pulls.SearchRoutes;
 import dev.legate.server.pulls.StatusRoutes;
 import dev.legate.server.pulls.VoteRoutes;
+import dev.legate.server.purge.PurgeList;
+import dev.legate.server.purge.PurgeRoutes;
+import dev.legate.server.purge.PurgeWorker;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
@@ -42,6 +45,8 @@ public final class ReviewModule implements AutoCloseable {
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
   private final VoteQueueWorker voteQueueWorker;
+  private final PurgeWorker purgeWorker;
+  private final PurgeRoutes purgeRoutes;
   private final SearchIndexer indexer;
   private final ReviewSearch search;
   private final PullRenderers renderers;
@@ -81,6 +86,9 @@ public final class ReviewModule implements AutoCloseable {
             admission,
             scheduler,
             meters);
+    PurgeList purges = new PurgeList(catalog.catalog());
+    purgeWorker = new PurgeWorker(cluster, federation, purges, admission, scheduler, meters);
+    purgeRoutes = new PurgeRoutes(cluster, federation, catalog.catalog(), purges);
     indexer =
         new SearchIndexer(dataDirectory.resolve("search"), cluster, scheduler, admission, meters);
     search =
@@ -129,6 +137,7 @@ public final class ReviewModule implements AutoCloseable {
     new DraftRoutes(services, renderers).register(routes);
     new SearchRoutes(search, services.users()).register(routes);
     new GraphRoutes(graphServices).register(routes);
+    purgeRoutes.register(routes);
     new GerritRoutes(search).register(routes);
   }
 
@@ -136,6 +145,7 @@ public final class ReviewModule implements AutoCloseable {
   public void start() {
     autoMergeWorker.start();
     voteQueueWorker.start();
+    purgeWorker.start();
     indexer.start();
   }
 
@@ -143,6 +153,7 @@ public final class ReviewModule implements AutoCloseable {
   public void close() {
     autoMergeWorker.close();
     voteQueueWorker.close();
+    purgeWorker.close();
     indexer.close();
   }
 }

@@ -60,6 +60,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
           ATTENTION,
           AUTO_MERGE,
           QUEUE_ENTRY,
+          PURGED_REVISION,
           MERGE_PREVIEW_ID,
           RELEASE,
           KIND_NOT_SET ->

@@ -39,7 +39,8 @@ public final class RevisionRanges {
   /** Returns what a comment or vote with {@code baseId} refers to; if it is empty, the upload. */
   public CommitRange getEarlierRange(ReviewSnapshot snapshot, Revision revision, String baseId)
       throws IOException {
-    return baseId.isEmpty()
+    // The base of a purged revision can be pruned.
+    return baseId.isEmpty() || !snapshot.reader().has(ObjectId.fromString(baseId))
         ? getRange(snapshot.reader(), selectTargetTip(snapshot, revision, ""))
         : new CommitRange(ObjectId.fromString(baseId), ObjectId.fromString(revision.getHeadId()));
   }

@@ -44,6 +44,7 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
                   "cross",
                   "neutral",
                   "canceled merge when ready" + (event.getDetail().isEmpty() ? "" : ":"));
+          case REVISION_PURGED -> new Mark("branch", "neutral", "purged revision");
           case BRANCH_RENAMED -> new Mark("branch", "neutral", "renamed the branch");
           case SOURCE_DELETED -> new Mark("branch", "neutral", "deleted the branch");
           case RESCUED -> new Mark("warning", "warning", "has work from a retired site:");

@@ -1,0 +1,69 @@
+package dev.legate.server.purge;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import dev.legate.core.Messages;
+import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
+import dev.legate.core.proto.Purge;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.server.auth.Catalog;
+import dev.legate.storage.Quarantine;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** The objects that no site may keep. Each is a setting of the site where it was requested. */
+public final class PurgeList {
+  private static final String KEY_PREFIX = "purge/";
+
+  private record Cached(long catalogPosition, ImmutableSetMultimap<Long, ObjectId> idsByProject) {}
+
+  private final Catalog catalog;
+  private volatile Cached cached = new Cached(-1, ImmutableSetMultimap.of());
+
+  public PurgeList(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  static String formatKey(long projectId, String objectId) {
+    return KEY_PREFIX + projectId + "/" + objectId;
+  }
+
+  /** Refuses a push that would bring a purged object back. */
+  public void requireNoPurgedObject(long projectId, Quarantine pushed) {
+    for (ObjectId id : getIdsByProject().get(projectId)) {
+      if (pushed.contains(id)) {
+        throw new RefusedException(
+            Code.FORBIDDEN,
+            "the push contains %s, which an administrator has purged; rebase onto the rewritten history"
+                .formatted(id.name()));
+      }
+    }
+  }
+
+  List<Purge> listPurges(long projectId) {
+    return listPurges(catalog.syncSettings(), formatKey(projectId, ""));
+  }
+
+  ImmutableSetMultimap<Long, ObjectId> getIdsByProject() {
+    SiteSettings settings = catalog.settings();
+    long position = settings.getLogPosition();
+    Cached current = cached;
+    if (current.catalogPosition() != position) {
+      current =
+          new Cached(
+              position,
+              listPurges(settings, KEY_PREFIX).stream()
+                  .collect(
+                      ImmutableSetMultimap.toImmutableSetMultimap(
+                          Purge::getProjectId, purge -> ObjectId.fromString(purge.getObjectId()))));
+      cached = current;
+    }
+    return current.idsByProject();
+  }
+
+  private static List<Purge> listPurges(SiteSettings settings, String prefix) {
+    return settings.listAtAllSites(prefix).stream()
+        .map(value -> Messages.parse(Purge.parser(), value))
+        .toList();
+  }
+}

@@ -1,0 +1,172 @@
+package dev.legate.server.purge;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.LocalEntries;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Purge;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import dev.legate.storage.Referrers;
+import dev.legate.storage.pack.TieredObjectReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Lets a project's administrators purge an object, and see which sites still have it. */
+public final class PurgeRoutes {
+  private static final String PATH = "/api/legate/v1/repos/{owner}/{repo}/purges";
+  private static final int MAX_NAMED_REF_COUNT = 20;
+  private static final SiteMethod<StringValue, BoolValue> HAS_OBJECT =
+      new SiteMethod<>("purge.hasObject", StringValue.parser(), BoolValue.parser());
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final Catalog catalog;
+  private final PurgeList purges;
+
+  public PurgeRoutes(
+      SiteCluster cluster, Federation federation, Catalog catalog, PurgeList purges) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.catalog = catalog;
+    this.purges = purges;
+    federation.register(
+        HAS_OBJECT, (_, projectId, id) -> BoolValue.of(hasObject(projectId, id.getValue())));
+  }
+
+  public void register(Routes routes) {
+    AccessRule administrator = AccessRule.project(Permission.ADMIN);
+    routes.get(PATH, administrator, this::listPurges);
+    routes.put(PATH + "/{sha}", administrator, this::startPurge);
+    routes.delete(PATH + "/{sha}", administrator, this::deletePurge);
+  }
+
+  private void listPurges(RequestContext request) {
+    request.respondPage(purges.listPurges(request.access().projectId()), this::renderPurge);
+  }
+
+  private void startPurge(RequestContext request) throws IOException {
+    long projectId = request.access().projectId();
+    ObjectId id = parseObjectId(request);
+    boolean repeated =
+        purges.listPurges(projectId).stream()
+            .anyMatch(purge -> purge.getObjectId().equals(id.name()));
+    if (!repeated || hasObject(projectId, id.name())) {
+      requirePurgeable(projectId, id);
+    }
+    Purge purge =
+        Purge.newBuilder()
+            .setProjectId(projectId)
+            .setObjectId(id.name())
+            .setActor(request.principal().toActor())
+            .setSite(federation.site())
+            .setTimeMillis(System.currentTimeMillis())
+            .build();
+    catalog.writeSetting(
+        purge.getActor(),
+        LocalEntries.putValue(PurgeList.formatKey(projectId, id.name()), purge.toByteString())
+            .build(),
+        request.requestId());
+    request.respond(202, renderPurge(purge));
+  }
+
+  private void deletePurge(RequestContext request) {
+    String key = PurgeList.formatKey(request.access().projectId(), parseObjectId(request).name());
+    if (catalog.syncSettings().find(key).isEmpty() && !catalog.isApplied(request.requestId())) {
+      throw new RefusedException(
+          Code.NOT_FOUND, "no purge of this object was requested at " + federation.site());
+    }
+    catalog.writeSetting(
+        request.principal().toActor(), LocalEntries.deleteKey(key), request.requestId());
+    request.respondNoContent();
+  }
+
+  private void requirePurgeable(long projectId, ObjectId id) throws IOException {
+    try (ProjectHandle project = cluster.read(projectId);
+        TieredObjectReader reader = project.objects().newReader()) {
+      if (project.view().isClosed()) {
+        throw new RefusedException(Code.PROJECT_CLOSED, "unarchive the project for the purge");
+      }
+      int type = reader.findType(id);
+      if (type != Constants.OBJ_BLOB && type != Constants.OBJ_COMMIT) {
+        throw HttpError.invalid(
+            "%s is not a blob or a commit of this project".formatted(id.name()));
+      }
+      Referrers referrers = new Referrers(project.objects(), reader, Set.of(id));
+      List<String> names = new ArrayList<>();
+      Iterator<RefState> refs = project.view().refs().stream("").iterator();
+      while (refs.hasNext() && names.size() < MAX_NAMED_REF_COUNT) {
+        RefState ref = refs.next();
+        if (referrers.reachesTarget(ObjectId.fromString(ref.getObjectId()))) {
+          names.add(ref.getName());
+        }
+      }
+      if (!names.isEmpty()) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "first rewrite or delete the refs whose history contains %s: %s"
+                .formatted(id.name(), String.join(", ", names)));
+      }
+    }
+  }
+
+  private ObjectNode renderPurge(Purge purge) {
+    ObjectNode json =
+        Json.object()
+            .put("objectId", purge.getObjectId())
+            .put("user", purge.getActor().getLogin())
+            .put("site", purge.getSite())
+            .put("time", Instant.ofEpochMilli(purge.getTimeMillis()).toString());
+    ObjectNode states = json.putObject("sites");
+    federation.sites().forEach(site -> states.put(site, queryState(site, purge)));
+    return json;
+  }
+
+  private String queryState(String site, Purge purge) {
+    try {
+      return federation
+              .call(site, purge.getProjectId(), HAS_OBJECT, StringValue.of(purge.getObjectId()))
+              .getValue()
+          ? "pending"
+          : "removed";
+    } catch (RefusedException | OutcomeUnknownException e) {
+      return "unreachable";
+    }
+  }
+
+  private boolean hasObject(long projectId, String objectId) {
+    try (ProjectHandle project = cluster.read(projectId)) {
+      return PurgeWorker.hasAnyObject(project.objects(), Set.of(ObjectId.fromString(objectId)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ObjectId parseObjectId(RequestContext request) {
+    String text = request.pathParam("sha");
+    if (!ObjectId.isId(text)) {
+      throw HttpError.invalid("the object ID must have 40 hexadecimal digits: " + text);
+    }
+    return ObjectId.fromString(text);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.legate.server.purge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Multimaps;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Purge;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.review.ReviewView;
+import dev.legate.federation.Federation;
+import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.Referrers;
+import dev.legate.storage.WritableQuarantine;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.pack.TieredObjectReader;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.lib.TreeFormatter;
+
+/**
+ * Removes purged objects from the shards that this node leads. Each site replaces the revisions of
+ * the reviews that it owns, and prunes once no ref and no undelivered record needs the objects. It
+ * starts again if a late push or a restore brings them back.
+ */
+public final class PurgeWorker implements AutoCloseable {
+  /** An attempt reads the whole project, so the pause after it is a multiple of its duration. */
+  private static final int PAUSE_FACTOR = 5;
+
+  private record Attempt(Set<ObjectId> ids, LogState log, Deadline pause) {}
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final PurgeList purges;
+  private final Admission.Job job;
+  private final FailureIsolator isolator;
+  private final PeriodicTask poller;
+  private final Map<Long, Attempt> lastAttemptByProject = new HashMap<>();
+
+  public PurgeWorker(
+      SiteCluster cluster,
+      Federation federation,
+      PurgeList purges,
+      Admission admission,
+      Scheduler scheduler,
+      MeterRegistry meters) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.purges = purges;
+    this.job = admission.newJob("purge", Double.MAX_VALUE);
+    this.isolator = new FailureIsolator("purge", meters);
+    this.poller = scheduler.createTask("purge", Duration.ofSeconds(1), this::purgeProjects);
+  }
+
+  static boolean hasAnyObject(ProjectObjects objects, Set<ObjectId> ids) throws IOException {
+    return objects.findMissing(ids.stream().map(RawIds::encode).toList()).size() < ids.size();
+  }
+
+  public void start() {
+    poller.start();
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+  }
+
+  private void purgeProjects() {
+    Multimaps.asMap(purges.getIdsByProject())
+        .forEach((projectId, ids) -> {
+          if (cluster.isLeader(cluster.locate(projectId).shardId())) {
+            isolator.runTask("project " + projectId, () -> purgeProject(projectId, ids));
+          }
+        });
+  }
+
+  private void purgeProject(long projectId, Set<ObjectId> ids) throws IOException {
+    ProjectObjects objects = cluster.getObjects(projectId);
+    LogState log = cluster.readStale(projectId, view -> view.log().state());
+    Attempt last = lastAttemptByProject.get(projectId);
+    boolean due =
+        last == null
+            || (last.pause().isExpired() && !(last.ids().equals(ids) && last.log().equals(log)));
+    if (!due || !hasAnyObject(objects, ids)) {
+      return;
+    }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    replaceRevisions(projectId, ids);
+    objects
+        .planPurge(ids)
+        .map(plan -> Command.newBuilder().setProjectId(projectId).setPruneObjects(plan).build())
+        // A refusal means that the log has changed, which makes another attempt due.
+        .ifPresent(cluster::submit);
+    lastAttemptByProject.put(
+        projectId,
+        new Attempt(ids, log, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
+  }
+
+  private void replaceRevisions(long projectId, Set<ObjectId> ids) throws IOException {
+    try (var _ = job.startTask();
+        ProjectHandle project = cluster.read(projectId);
+        TieredObjectReader reader = project.objects().newReader()) {
+      Referrers referrers = new Referrers(project.objects(), reader, ids);
+      ReviewView reviews = new ReviewView(project.view());
+      for (int number : reviews.listNumbers()) {
+        if (reviews.getOwner(reviews.getReview(number)).equals(federation.site())) {
+          for (Revision revision : reviews.listRevisions(number)) {
+            if (referrers.reachesTarget(ObjectId.fromString(revision.getHeadId()))) {
+              replaceRevision(project, number, revision);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private void replaceRevision(ProjectHandle project, int number, Revision revision)
+      throws IOException {
+    try (WritableQuarantine quarantine = project.objects().newQuarantine()) {
+      ObjectId placeholderId = insertPlaceholder(quarantine.inserter());
+      Command.Builder command =
+          Command.newBuilder()
+              .setProjectId(project.view().projectId())
+              .setObjects(quarantine.payload(List.of(placeholderId)));
+      command
+          .getReviewBuilder()
+          .setNumber(number)
+          .getPurgeRevisionBuilder()
+          .setNumber(revision.getNumber())
+          .setHeadId(placeholderId.name());
+      Purge latest =
+          Collections.max(
+              purges.listPurges(project.view().projectId()),
+              Comparator.comparingLong(Purge::getTimeMillis));
+      requireAccepted(federation.execute(command.setActor(latest.getActor()).build()));
+    }
+  }
+
+  private static ObjectId insertPlaceholder(ObjectInserter inserter) throws IOException {
+    PersonIdent author =
+        new PersonIdent("Legate", "legate@noreply.invalid", Instant.EPOCH, ZoneOffset.UTC);
+    CommitBuilder commit = new CommitBuilder();
+    commit.setTreeId(inserter.insert(new TreeFormatter()));
+    commit.setAuthor(author);
+    commit.setCommitter(author);
+    commit.setMessage("An administrator purged this revision\n");
+    return inserter.insert(commit);
+  }
+}

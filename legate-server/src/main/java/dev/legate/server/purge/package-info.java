@@ -1,0 +1,2 @@
+/** Removes a leaked secret from every site. */
+package dev.legate.server.purge;

@@ -1,0 +1,132 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestSite;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretPurgeTest {
+  private static final String SECRET = "leakedvalue123";
+
+  private final Path directory;
+  private final ReviewFixture fixture;
+  private final String purgesPath;
+
+  SecretPurgeTest(@TempDir Path directory) {
+    this.directory = directory;
+    fixture = new ReviewFixture(directory.resolve("work"));
+    purgesPath = fixture.project.legateApiPath("/purges");
+  }
+
+  @Test
+  void purgeDuringACutRemovesTheSecretFromEveryNodeAndKeepsItsReviewsUsable() {
+    int number = fixture.openReview(fixture.replica, "leak", "app.txt", SECRET + "\n");
+    String leakId = fixture.git.resolveRevision("HEAD");
+    String blobId = fixture.git.resolveRevision("HEAD:app.txt");
+    fixture.commentOnLine(fixture.replica, number, 1, "Remove this");
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    assertRefused(tryPurge(fixture.replica, blobId), 409, "refs/heads/bangalore/leak");
+    assertRefused(tryPurge(fixture.replica, "1".repeat(40)), 422, "not a blob or a commit");
+    assertThat(
+            fixture
+                .replica
+                .api(fixture.ben)
+                .send("PUT", purgesPath + "/" + blobId, Map.of())
+                .status())
+        .isEqualTo(403);
+    String childId = fixture.git.commitFile("other.txt", "text", "Build on the leak");
+    fixture.git.run("reset", "--hard", "main");
+    fixture.git.commitFile("app.txt", "clean\n", "Change without the secret");
+    fixture.push(fixture.replica, "HEAD");
+    fixture.cluster.awaitConvergence();
+    assertThat(readPages(fixture.replica, number, leakId)).contains(SECRET);
+    assertFetchable(true, leakId, blobId);
+
+    fixture.cluster.cutLinkAndAwaitDetection();
+    assertThat(
+            tryPurge(fixture.primary, blobId)
+                .requireSuccess()
+                .json()
+                .at("/sites/bangalore")
+                .asText())
+        .isEqualTo("unreachable");
+    int lateNumber = fixture.push(fixture.replica, childId + ":refs/for/main").getFirst();
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(
+                    ReviewFixture.listValues(
+                        fixture.primary.api(fixture.asha).get(purgesPath).at("/0/sites"), ""))
+                .containsExactly("removed", "removed"));
+
+    assertFetchable(false, leakId, blobId);
+    for (TestSite site : fixture.cluster.sites()) {
+      for (int review : List.of(number, lateNumber)) {
+        assertThat(readPages(site, review, leakId))
+            .contains("purged revision")
+            .doesNotContain(SECRET);
+      }
+      assertThat(site.api(fixture.asha).get(fixture.project.legateApiPath("/audit-log")).toString())
+          .contains("purge.set", blobId);
+    }
+    assertThat(fixture.getReview(lateNumber, "").path("state").asText()).isEqualTo("closed");
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    fixture.tryMerge(fixture.replica, number, Map.of()).requireSuccess();
+
+    String refspec = childId + ":refs/heads/bangalore/again";
+    assertThat(fixture.tryPush(fixture.replica, refspec).stderr()).contains("has purged");
+    fixture.primary.api(fixture.asha).delete(purgesPath + "/" + blobId);
+    fixture.cluster.awaitConvergence();
+    fixture.push(fixture.replica, refspec);
+  }
+
+  private RestResponse tryPurge(TestSite site, String objectId) {
+    return site.api(fixture.asha).send("PUT", purgesPath + "/" + objectId, Map.of());
+  }
+
+  private void assertFetchable(boolean expected, String... objectIds) {
+    for (TestNode node : fixture.cluster.nodes()) {
+      String url = node.remoteUrl(fixture.ben, fixture.project);
+      StockGit mirror = StockGit.init(directory.resolve(node.name() + expected), url);
+      for (String id : objectIds) {
+        assertThat(mirror.tryRun("fetch", "origin", id).isSuccessful()).isEqualTo(expected);
+      }
+      mirror.run("fetch", "origin", "refs/*:refs/all/*");
+      assertThat(mirror.run("log", "--all", "--patch").stdout().contains(SECRET))
+          .isEqualTo(expected);
+    }
+  }
+
+  /** Returns the text of the pages and resources that show a review's code. */
+  private String readPages(TestSite site, int number, String commitId) {
+    StringBuilder text = new StringBuilder();
+    WebSession session = WebSession.signIn(site.url(), fixture.ben.token());
+    String projectPath = "/" + fixture.project.fullName();
+    for (String suffix : List.of("", "/files", "/files?to=1", "/files?from=1", "/commits")) {
+      HttpResponse<String> page = session.get(projectPath + "/pull/" + number + suffix);
+      assertThat(page.statusCode()).as(suffix).isEqualTo(200);
+      text.append(page.body());
+    }
+    for (String suffix : List.of("", "/files", "/commits", "/comments", "/reviews")) {
+      text.append(site.api(fixture.ben).get(fixture.formatPullPath(number, suffix)));
+    }
+    for (String suffix : List.of("", "/revisions", "/threads")) {
+      text.append(site.api(fixture.ben).get(fixture.formatReviewPath(number, suffix)));
+    }
+    return text.append(session.get(projectPath + "/commit/" + commitId).body()).toString();
+  }
+}
