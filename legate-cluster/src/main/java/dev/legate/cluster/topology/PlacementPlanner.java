@@ -122,7 +122,7 @@ public final class PlacementPlanner {
     for (TopologyNode.Builder node : topology.getNodesBuilderList()) {
       node.setLowOnSpace(!hasSpace(node.getName(), 0));
     }
-    new ShardBalancer(plan, loads, _ -> true).relieveFullNodes();
+    new ShardBalancer(plan, loads, _ -> true).moveShardsFromFullNodes();
     // A node that is down, or a shard that has no load yet, would skew the optional work.
     if (!plan.destinations().equals(stayingNodes)
         || topology.getShardsList().stream().anyMatch(ShardPlacement::getCreating)) {

@@ -27,7 +27,7 @@ final class ShardBalancer {
   }
 
   /** Moves the largest shards that fit elsewhere, until each node will have enough free space. */
-  void relieveFullNodes() {
+  void moveShardsFromFullNodes() {
     List<ShardPlacement.Builder> shards =
         streamMovableShards()
             .sorted(Comparator.comparingLong(shard -> -plan.disks().getShardBytes(shard.getId())))

@@ -6,7 +6,6 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -75,7 +74,7 @@ final class ReviewWriter {
       LeaseRows.setRow(context, Reviews.getScope(review), context.site());
     }
     ReviewWriter writer = new ReviewWriter(context, Review.getDefaultInstance(), review);
-    writer.requireValidTarget();
+    ReviewTargets.requireValid(context.view(), review);
     writer.addRevision(revision);
     writer.applyEdit(properties);
     return writer;
@@ -91,7 +90,7 @@ final class ReviewWriter {
             revision
                 .setNumber(number)
                 .setTargetBranch(review.getTargetBranch())
-                .setTargetTipId(findTargetTip())
+                .setTargetTipId(ReviewTargets.findTip(context.view(), review))
                 .setUploader(actor)
                 .setCreated(WriteStamps.create(context)));
     addEvent(number == 1 ? Kind.OPENED : Kind.REVISION_ADDED, "");
@@ -142,7 +141,7 @@ final class ReviewWriter {
     if (edit.hasTargetBranch() && !edit.getTargetBranch().equals(review.getTargetBranch())) {
       retarget(edit.getTargetBranch());
     } else if (reopened) {
-      requireValidTarget();
+      ReviewTargets.requireValid(context.view(), review);
     }
     editText(edit);
     if (edit.hasDraft() && edit.getDraft() != review.getDraft()) {
@@ -271,54 +270,16 @@ final class ReviewWriter {
     Reviews.requireOpen(review);
     addEvent(Kind.RETARGETED, review.getTargetBranch());
     review.setTargetBranch(branch);
-    requireValidTarget();
+    ReviewTargets.requireValid(context.view(), review);
     // The same head is a different change against another target, so it is a new revision.
     Revision.Builder revision = review.getCurrentRevision().toBuilder();
     if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
       addRevision(revision);
     } else {
-      review.setCurrentRevision(revision.setTargetBranch(branch).setTargetTipId(findTargetTip()));
-    }
-  }
-
-  /** A push must succeed after its review's target was deleted, so the last known tip stands in. */
-  private String findTargetTip() {
-    return context
-        .view()
-        .refs()
-        .find(Reviews.getTargetRef(review))
-        .map(RefState::getObjectId)
-        .orElse(review.getCurrentRevision().getTargetTipId());
-  }
-
-  private void requireValidTarget() {
-    String target = review.getTargetBranch();
-    if (context.view().refs().find(Reviews.getTargetRef(review)).isEmpty()) {
-      throw new RefusedException(
-          Code.INVALID, "the target branch %s does not exist".formatted(target));
-    }
-    if (!Reviews.followsBranch(review)) {
-      return;
-    }
-    if (target.equals(review.getSourceBranch())) {
-      throw new RefusedException(
-          Code.INVALID,
-          "%s cannot be both the source and the target of a review".formatted(target));
-    }
-    List<Review> others =
-        new ReviewView(context.view())
-            .listOpenBySource(review.getSourceBranch()).stream()
-                .filter(other -> other.getNumber() != review.getNumber())
-                .toList();
-    ReviewLimits.checkCount(
-        "open reviews of one branch", others.size() + 1, ReviewLimits.MAX_BRANCH_REVIEW_COUNT);
-    for (Review other : others) {
-      if (other.getTargetBranch().equals(target)) {
-        throw new RefusedException(
-            Code.ALREADY_EXISTS,
-            "review #%d from %s to %s is already open"
-                .formatted(other.getNumber(), review.getSourceBranch(), target));
-      }
+      review.setCurrentRevision(
+          revision
+              .setTargetBranch(branch)
+              .setTargetTipId(ReviewTargets.findTip(context.view(), review)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
@@ -76,8 +77,7 @@ public final class SessionService {
 
   public void signOut(String cookie) {
     if (findStored(SESSION_PREFIX, cookie).isPresent()) {
-      catalog.writeLocal(
-          List.of(LocalMutation.newBuilder().setKey(formatKey(SESSION_PREFIX, cookie)).build()));
+      catalog.writeLocal(List.of(LocalEntries.deleteKey(formatKey(SESSION_PREFIX, cookie))));
       catalog.syncAllNodes();
     }
   }
@@ -138,7 +138,7 @@ public final class SessionService {
             ScanOrder.ASCENDING,
             (key, _) ->
                 key.compareTo(firstLiveKey) < 0
-                    && removals.add(LocalMutation.newBuilder().setKey(key).build())
+                    && removals.add(LocalEntries.deleteKey(key))
                     && removals.size() < MAX_REMOVALS_PER_WRITE);
     return removals;
   }
