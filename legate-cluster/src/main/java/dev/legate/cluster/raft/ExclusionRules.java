@@ -32,14 +32,14 @@ final class ExclusionRules {
 
   /**
    * Returns the votes that {@code candidate} needs besides a quorum. A voter that forgets its vote
-   * asks only members about it, so a candidate that is none cannot be the witness.
+   * may not ask a node that is joining or leaving, so such a candidate cannot be the witness.
    */
   static List<String> listRequiredVoters(
-      Exclusion current, List<String> members, String candidate) {
+      Exclusion current, Membership membership, String candidate) {
     String skippable = findSkippableMember(current).orElse("");
-    return members.contains(candidate)
+    return membership.isFullMember(candidate)
         ? List.of()
-        : members.stream().filter(member -> !member.equals(skippable)).toList();
+        : membership.listVoters().stream().filter(member -> !member.equals(skippable)).toList();
   }
 
   /**

@@ -83,9 +83,11 @@ final class Leadership {
     appendMembership(log.getMembership());
   }
 
-  /** Returns whether the leader is a member, and has applied the entries of all earlier terms. */
+  /**
+   * Returns whether the leader is a full member, and has applied the entries of all earlier terms.
+   */
   boolean isReady() {
-    return log.getAppliedIndex() >= firstIndex && isMember();
+    return log.getAppliedIndex() >= firstIndex && isFullMember();
   }
 
   /** Returns the position of the new entry, or empty if the leader takes none at present. */
@@ -185,9 +187,9 @@ final class Leadership {
     }
   }
 
-  /** Returns whether the new members, which do not include this leader, have its entries. */
+  /** Returns whether this leader is joining or leaving, and a quorum has its entries. */
   boolean isRemoved() {
-    return !isMember() && isQuorum(follower -> follower.matchIndex == log.getLastIndex());
+    return !isFullMember() && isQuorum(follower -> follower.matchIndex == log.getLastIndex());
   }
 
   List<String> listIncludedFollowers() {
@@ -205,8 +207,8 @@ final class Leadership {
     return index;
   }
 
-  private boolean isMember() {
-    return log.getMembership().members().contains(settings.name());
+  private boolean isFullMember() {
+    return log.getMembership().isFullMember(settings.name());
   }
 
   private boolean isIncluded(String follower) {
@@ -220,10 +222,11 @@ final class Leadership {
   }
 
   private void commitIfReplicated(long index) {
-    // A follower that forgets an entry asks only members, so no other leader can be its witness.
+    // A follower that forgets an entry is sure to ask only full members, so only they can witness
+    // it.
     if (index > log.getCommitIndex()
         && index >= firstIndex
-        && isMember()
+        && isFullMember()
         && isQuorum(follower -> follower.matchIndex >= index)) {
       log.markCommitted(index);
     }

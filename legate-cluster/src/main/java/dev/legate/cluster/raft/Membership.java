@@ -28,6 +28,11 @@ record Membership(List<String> members, List<String> oldMembers) {
     return !oldMembers.isEmpty();
   }
 
+  /** Returns whether {@code node} is a member that is neither joining nor leaving. */
+  boolean isFullMember(String node) {
+    return members.contains(node) && (!isJoint() || oldMembers.contains(node));
+  }
+
   boolean isQuorum(Predicate<String> supports) {
     return Quorums.isMajority(members, supports)
         && (!isJoint() || Quorums.isMajority(oldMembers, supports));

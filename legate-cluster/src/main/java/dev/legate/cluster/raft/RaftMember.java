@@ -337,7 +337,7 @@ final class RaftMember {
 
   private int getElectionTickCount() {
     return electionTickCount
-        * (log.getMembership().members().contains(settings.name()) ? 1 : NON_MEMBER_TIMEOUT_FACTOR);
+        * (log.getMembership().isFullMember(settings.name()) ? 1 : NON_MEMBER_TIMEOUT_FACTOR);
   }
 
   private void restartFollowerTimer() {
@@ -377,8 +377,7 @@ final class RaftMember {
             .build();
     Exclusion exclusion = getEffectiveExclusion();
     List<String> requiredVoters =
-        ExclusionRules.listRequiredVoters(
-            exclusion, log.getMembership().members(), settings.name());
+        ExclusionRules.listRequiredVoters(exclusion, log.getMembership(), settings.name());
     campaign = new Campaign(request, requiredVoters, Sets.newHashSet(settings.name()));
     for (String voter : others) {
       if (requiredVoters.contains(voter)

@@ -1,9 +1,10 @@
 package dev.legate.cluster.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.legate.cluster.raft.ModelDisk.NAMES;
 
-import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.raft.ModelDisk.Entry;
 import dev.legate.storage.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,40 +22,9 @@ import java.util.function.Consumer;
  * and are replaced, and one disk at a time is rolled back.
  */
 final class GroupModel {
-  /** A rule to leave out, which must lead to a violation. */
-  enum Defect {
-    NONE,
-    SKIP_BEFORE_CONFIRMATION,
-    SKIP_AFTER_REVOCATION,
-    SEND_ENTRIES_TO_EXCLUDED,
-    ELECT_EXCLUDED
-  }
-
-  private record Entry(
-      long term, int index, Exclusion exclusion, List<String> members, List<String> oldMembers) {}
-
-  private record Disk(long term, List<Entry> log) {
-    Entry getLastEntry() {
-      return log.getLast();
-    }
-
-    LogPosition getPosition() {
-      return new LogPosition(log.getLast().term(), log.getLast().index());
-    }
-
-    boolean contains(Entry entry) {
-      return entry.index() < log.size() && log.get(entry.index()).equals(entry);
-    }
-  }
-
   private record Message(Member sender, Member receiver, Runnable delivery) {}
 
   private static final int MAX_MESSAGE_COUNT = 12;
-  private static final List<String> NAMES = List.of("a", "b", "c", "d");
-  private static final Disk INITIAL_DISK =
-      new Disk(
-          0,
-          List.of(new Entry(0, 0, Exclusion.getDefaultInstance(), NAMES.subList(0, 3), List.of())));
 
   /** One process. A restart replaces it. */
   private final class Member {
@@ -62,11 +32,11 @@ final class GroupModel {
     final RecoveryGuard guard;
     final Map<String, MemberStatus> reports = new HashMap<>();
     final Map<String, Integer> matchIndexes = new HashMap<>();
-    Disk disk;
+    ModelDisk disk;
     long ledTerm = -1;
     int commitIndex;
 
-    Member(String name, Disk disk) {
+    Member(String name, ModelDisk disk) {
       this.name = name;
       this.disk = disk;
       guard = new RecoveryGuard(name, Set.of(), 0);
@@ -77,44 +47,23 @@ final class GroupModel {
     }
 
     MemberStatus getStatus() {
-      Entry last = disk.getLastEntry();
-      Exclusion.Builder exclusion = last.exclusion().toBuilder();
-      if ((defect == Defect.SKIP_BEFORE_CONFIRMATION
-              && exclusion.getPhase() == Exclusion.Phase.EXCLUDED)
-          || (defect == Defect.SKIP_AFTER_REVOCATION
-              && exclusion.getPhase() == Exclusion.Phase.REVOKED)) {
-        exclusion.setPhase(Exclusion.Phase.CONFIRMED);
-      }
-      return MemberStatus.newBuilder()
-          .setNode(name)
-          .setHasHistory(true)
-          .setRecovered(guard.checkRecovered(disk.getPosition()))
-          .setTermKnown(guard.findTermFloor().isPresent())
-          .setTerm(Math.max(disk.term(), guard.findTermFloor().orElse(0)))
-          .setLeading(isLeader() && disk.log().get(commitIndex).term() == disk.term())
-          .setCommitIndex(commitIndex)
-          .setLastTerm(last.term())
-          .setLastIndex(last.index())
-          .addAllMembers(last.members())
-          .addAllOldMembers(last.oldMembers())
-          .setExclusion(exclusion)
-          .build();
+      return disk.createStatus(name, guard, isLeader(), commitIndex, defect);
     }
   }
 
   private final Random random;
-  private final Defect defect;
+  private final ExclusionDefect defect;
   private final Map<String, Member> members = new HashMap<>();
-  private final Map<String, Disk> savedDisks = new HashMap<>();
+  private final Map<String, ModelDisk> savedDisks = new HashMap<>();
   private final List<Message> messages = new ArrayList<>();
-  private List<Entry> committed = INITIAL_DISK.log();
+  private List<Entry> committed = ModelDisk.INITIAL.log();
   private String isolatedName = "d";
   private Optional<String> rolledBackName = Optional.empty();
 
-  GroupModel(long seed, Defect defect) {
+  GroupModel(long seed, ExclusionDefect defect) {
     random = new Random(seed);
     this.defect = defect;
-    NAMES.forEach(name -> restart(name, INITIAL_DISK));
+    NAMES.forEach(name -> restart(name, ModelDisk.INITIAL));
   }
 
   /** Throws {@link IllegalStateException} if the step loses a write or reads an old value. */
@@ -144,7 +93,7 @@ final class GroupModel {
     deliverMessages();
   }
 
-  private void restart(String name, Disk disk) {
+  private void restart(String name, ModelDisk disk) {
     members.put(name, new Member(name, disk));
   }
 
@@ -153,7 +102,7 @@ final class GroupModel {
         .filter(name -> !name.equals(member.name) && !members.get(name).guard.isRecovered())
         .isEmpty()) {
       rolledBackName = Optional.of(member.name);
-      restart(member.name, savedDisks.getOrDefault(member.name, INITIAL_DISK));
+      restart(member.name, savedDisks.getOrDefault(member.name, ModelDisk.INITIAL));
     }
   }
 
@@ -161,7 +110,8 @@ final class GroupModel {
     List<Entry> snapshot = source.disk.log().subList(0, source.commitIndex + 1);
     if (!member.disk.contains(snapshot.getLast())) {
       restart(
-          member.name, new Disk(Math.max(member.disk.term(), snapshot.getLast().term()), snapshot));
+          member.name,
+          new ModelDisk(Math.max(member.disk.term(), snapshot.getLast().term()), snapshot));
     }
   }
 
@@ -212,12 +162,11 @@ final class GroupModel {
         || !candidate.guard.permitsVote(term, position)) {
       return;
     }
-    candidate.disk = new Disk(term, candidate.disk.log());
+    candidate.disk = new ModelDisk(term, candidate.disk.log());
     Set<String> votes = new HashSet<>(Set.of(candidate.name));
-    String checkedName = defect == Defect.ELECT_EXCLUDED ? "other" : candidate.name;
     for (Member voter : members.values()) {
       if (!voter.equals(candidate)
-          && ExclusionRules.permitsVoteRequest(status.getExclusion(), checkedName, voter.name)) {
+          && defect.permitsVoteRequest(status.getExclusion(), candidate.name, voter.name)) {
         send(
             candidate,
             voter,
@@ -241,12 +190,9 @@ final class GroupModel {
   }
 
   private static boolean tryVote(Member voter, long term, LogPosition position) {
-    boolean granted =
-        term > voter.disk.term()
-            && voter.guard.permitsVote(term, position)
-            && Quorums.LOG_ORDER.compare(position, voter.disk.getPosition()) >= 0;
+    boolean granted = voter.disk.permitsVote(voter.guard, term, position);
     if (granted) {
-      voter.disk = new Disk(term, voter.disk.log());
+      voter.disk = new ModelDisk(term, voter.disk.log());
     }
     return granted;
   }
@@ -254,8 +200,7 @@ final class GroupModel {
   private static void becomeLeader(Member member) {
     member.ledTerm = member.disk.term();
     member.matchIndexes.clear();
-    Entry last = member.disk.getLastEntry();
-    extendLog(member, last.exclusion(), last.members(), last.oldMembers());
+    extendLog(member, member.disk.appendWrite());
   }
 
   private void appendEntry(Member leader) {
@@ -266,40 +211,30 @@ final class GroupModel {
     boolean isOtherMember = !other.equals(leader.name) && last.members().contains(other);
     int choice = random.nextInt(100);
     if (choice < 10) {
-      extendLog(leader, last.exclusion(), last.members(), last.oldMembers());
+      extendLog(leader, leader.disk.appendWrite());
     } else if (ready && choice < 20 && !lastCommitted.oldMembers().isEmpty()) {
-      extendLog(leader, last.exclusion(), last.members(), List.of());
+      extendLog(leader, leader.disk.endReplacement());
     } else if (ready && choice < 11 && isOtherMember && !last.members().contains("d")) {
-      extendLog(
-          leader,
-          last.exclusion(),
-          NAMES.stream().filter(name -> !name.equals(other)).toList(),
-          last.members());
+      extendLog(leader, leader.disk.beginReplacement(other));
     } else if (ready
         && choice < 50
         && isOtherMember
         && last.exclusion().equals(lastCommitted.exclusion())) {
       extendLog(
           leader,
-          ExclusionRules.createNextPhase(last.exclusion(), other),
-          last.members(),
-          last.oldMembers());
+          leader.disk.appendExclusion(ExclusionRules.createNextPhase(last.exclusion(), other)));
     }
   }
 
-  private static void extendLog(
-      Member leader, Exclusion exclusion, List<String> members, List<String> oldMembers) {
-    List<Entry> log = new ArrayList<>(leader.disk.log());
-    leader.matchIndexes.put(leader.name, log.size());
-    log.add(new Entry(leader.disk.term(), log.size(), exclusion, members, oldMembers));
-    leader.disk = new Disk(leader.disk.term(), log);
+  private static void extendLog(Member leader, ModelDisk extended) {
+    leader.disk = extended;
+    leader.matchIndexes.put(leader.name, extended.getLastEntry().index());
   }
 
   private void replicate(Member leader, Member follower) {
-    Disk sent = leader.disk;
+    ModelDisk sent = leader.disk;
     if (follower.equals(leader)
-        || (defect != Defect.SEND_ENTRIES_TO_EXCLUDED
-            && !ExclusionRules.permitsEntries(sent.getLastEntry().exclusion(), follower.name))) {
+        || !defect.permitsEntries(sent.getLastEntry().exclusion(), follower.name)) {
       return;
     }
     List<Entry> prefix = sent.log().subList(0, sent.log().size() - random.nextInt(4) / 3);
@@ -314,11 +249,11 @@ final class GroupModel {
                 leader,
                 () ->
                     leader.disk =
-                        new Disk(
+                        new ModelDisk(
                             Math.max(leader.disk.term(), status.getTerm()), leader.disk.log()));
           } else if (status.getTermKnown()) {
             follower.disk =
-                new Disk(
+                new ModelDisk(
                     sent.term(),
                     follower.disk.contains(prefix.getLast()) ? follower.disk.log() : prefix);
             send(

@@ -12,16 +12,18 @@ class GroupModelTest {
 
   @Test
   void losesNoWriteAndReadsNoOldValue() {
-    runSchedules(GroupModel.Defect.NONE);
+    runSchedules(ExclusionDefect.NONE);
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
-  void findsViolationIfRuleIsMissing(GroupModel.Defect defect) {
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "ELECT_NON_MEMBER_BY_MAJORITY", "COMMIT_AS_NON_MEMBER"})
+  void findsViolationIfRuleIsMissing(ExclusionDefect defect) {
     assertThatThrownBy(() -> runSchedules(defect)).hasCauseInstanceOf(IllegalStateException.class);
   }
 
-  private static void runSchedules(GroupModel.Defect defect) {
+  private static void runSchedules(ExclusionDefect defect) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       GroupModel model = new GroupModel(seed, defect);
       try {
