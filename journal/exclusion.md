@@ -18,11 +18,10 @@ The first three were rejected by an earlier bounded search, which had atomic ele
 the member. `REVOKED` withdraws that permission, and `INCLUDED` follows its commit. A member obeys the last phase in its log,
 committed or not.
 
-## The model
+## The random model
 
 `GroupModel` runs the real `RecoveryGuard`, `ExclusionRules` and read quorum under random schedules, with delayed and lost
-messages, reads, snapshots, one replacement by joint consensus, and rollbacks. It is a random search, not an exhaustive one, and
-it checks no liveness. Each rule is shown to be necessary:
+messages, reads, snapshots, one replacement by joint consensus, and rollbacks. Each rule is shown to be necessary:
 
 | Rule left out | First failing seed |
 |---|---|
@@ -33,6 +32,45 @@ it checks no liveness. Each rule is shown to be necessary:
 
 The third rule is new. The earlier search let a member ignore its own exclusion, because its log could never be new enough to
 win. A snapshot gives it such a log.
+
+## The exhaustive search
+
+`GroupSearch` visits every state within bounds on elections, restarts and new entries. A restart keeps the disk, rolls it back to
+any prefix of its log, or installs a snapshot of any committed prefix. Votes, appends, commits and comparisons of logs are separate
+steps, and unbounded. In each state it checks that no committed entry is lost, that no set of statuses confirms a stale read, and
+that a leader can be elected: by all nodes together, and by two that have both confirmed the exclusion of the third.
+
+Each search starts once from each phase. The table has the states visited, in thousands. None had a violation.
+
+| Nodes | Elections, restarts, entries | `INCLUDED` | `EXCLUDED` | `CONFIRMED` | `REVOKED` |
+|---|---|---|---|---|---|
+| Three | 2, 2, 2 | 4,297 | 831 | 1,924 | 7,533 |
+| Three and a replacement | 2, 1, 1 | 2,533 | 310 | 371 | 1,297 |
+| | 1, 2, 1 | 607 | 298 | 503 | 1,304 |
+| | 1, 1, 2 | 1,471 | 403 | 624 | 3,835 |
+| | 2, 1, 2 | not finished | 4,279 | 6,631 | not finished |
+
+`GroupSearchTest` uses smaller bounds, which `-Dmodel.elections`, `-Dmodel.restarts` and `-Dmodel.entries` raise. The check that no
+follower drops a committed entry was added after these runs. The search has no delayed requests, which `GroupModel` covers, and does
+not roll a disk back to entries that were truncated since. That a leader can be elected does not prove that one will be;
+`RaftSimulationTest` checks that with random schedules.
+
+### What it found
+
+The exclusion rules held. All findings concern a replacement, and the random model had missed them. A restarted member asks
+only the members that it knows, so a joining or leaving node cannot be the witness of a forgotten vote or entry.
+
+| Who may stand for election | Result |
+|---|---|
+| Old and new members | Deadlock: only the joining node has the newest entry, and the restarted leader's floor demands it. |
+| The same, ignoring the reports of unlisted nodes | Lost write: a voter forgets its vote for the leaving node, and the final membership does not name that node. |
+| Any node | Lost write: a voter forgets its vote for the joining node. |
+| Any node, but a non-member needs every vote | Lost write: it commits with an acknowledgement that the follower has forgotten. |
+| The same, and a non-member commits nothing | Lost write: the joining node alone has the joint membership, and so counts itself as a member. |
+| **The same, for every node that is not in both the old and the new membership** | Chosen. Such a leader only passes its log on. |
+
+The second rule looked right on paper, and was implemented before the search refuted it. The last two failures need two elections, so
+the first bounds were too small.
 
 ## What the real cluster added
 

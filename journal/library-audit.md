@@ -148,3 +148,18 @@ the election code of Ratis, which the earlier audits had left out.
 `isMergedInto`, `parsePersonIdent`, `FooterLine` and `getFullMessage` behave as their callers assume. A fetch may still get
 too many commits from that walk, which is harmless. The files in an archive of a commit dated after January 2038 get a wrong
 time, because JGit keeps commit times in 32 bits.
+
+## Jetty, SSHD and HAProxy
+
+A model read the listeners' settings against SSHD 2.20.1 and the connectors of Jetty 12. No source archive of Jetty 12.1.15 was available, so
+it read other revisions from Jetty's repository.
+
+| Assumption | Actual behavior | Evidence | Fix |
+|---|---|---|---|
+| A stopping Jetty waits `stopTimeout` for its requests. | It lowers the idle timeout of every connection to 1 s (`AbstractConnector.shutdown`). | A request whose client paused for 2 s got status 499. | The node waits for its requests before it stops Jetty. `NodeLifecycleTest` |
+| Closing a connector closes its port. | Not without acceptor threads. | The first version of that fix served new connections for 30 s. | The node closes the channel itself. |
+| The accept queue bounds the connections. | Jetty accepts without limit, and a connection takes memory and a file descriptor before admission sees it. | Read. | `http.maxConnections`. `AcceptedChannelsTest` |
+| `ssh.idleTimeout` covers a client that stops reading. | A socket write has its own limit of 30 s (`NIO2_MIN_WRITE_TIMEOUT`). | Read, not reproduced. | It is set to `ssh.idleTimeout`. No test. |
+
+SSHD calls the authenticator again before it verifies a signature, as `SshListener` assumes. It does so on an I/O thread. While the metadata shard
+has no leader, an unknown key can therefore delay other sessions; that is left as it is. [HAProxy's surprises](slow-nodes.md#an-overload-that-sustained-itself) have their own entry.
