@@ -12,6 +12,8 @@ import java.util.Map;
 
 /** What the nodes of a site have used since this object's creation, according to their metrics. */
 public final class SiteUsage {
+  private static final String CPU_NANOS = "process_cpu_time_ns_total";
+
   private final TestSite site;
   private final TestUser admin;
   private final List<Map<String, Double>> initialMetrics;
@@ -27,22 +29,33 @@ public final class SiteUsage {
     return "%s: %.2f ms of CPU each, %.1f commands an entry, %.0f leader changes, %% busy: %s"
         .formatted(
             site.name(),
-            sumIncreases(metrics, "process_cpu_time_ns_total") / 1e6 / operationCount,
+            sumIncreases(metrics, CPU_NANOS) / 1e6 / operationCount,
             sumIncreases(metrics, "legate_cluster_batch_commands_sum")
                 / sumIncreases(metrics, "legate_cluster_batch_commands_count"),
             sumIncreases(metrics, "legate_cluster_leadership_changes_total"),
-            // This gauge is the machine's average since the previous scrape.
-            metrics.stream()
-                .map(node -> "%.0f".formatted(100 * node.getOrDefault("system_cpu_usage", 0.0)))
+            Streams.zip(initialMetrics.stream(), metrics.stream(), SiteUsage::formatUtilization)
                 .collect(joining(" ")));
+  }
+
+  private static String formatUtilization(Map<String, Double> before, Map<String, Double> after) {
+    double processorSeconds =
+        computeIncrease(before, after, "process_uptime_seconds")
+            * after.getOrDefault("system_cpu_count", 0.0);
+    return "%.0f"
+        .formatted(100 * computeIncrease(before, after, CPU_NANOS) / 1e9 / processorSeconds);
+  }
+
+  /** Returns 0 for a node that has stopped or restarted. */
+  private static double computeIncrease(
+      Map<String, Double> before, Map<String, Double> after, String name) {
+    return Math.max(0, after.getOrDefault(name, 0.0) - before.getOrDefault(name, 0.0));
   }
 
   private double sumIncreases(List<Map<String, Double>> metrics, String name) {
     return Streams.zip(
             initialMetrics.stream(),
             metrics.stream(),
-            (before, after) -> after.getOrDefault(name, 0.0) - before.getOrDefault(name, 0.0))
-        .mapToDouble(increase -> Math.max(0, increase))
+            (before, after) -> computeIncrease(before, after, name)).mapToDouble(Double::doubleValue)
         .sum();
   }
 
