@@ -38,12 +38,15 @@ public final class OutgoingPack {
   /** Returns a self-contained pack of those of {@code ids} that are not pruned. */
   public static OutgoingPack ofUnpruned(TieredObjectReader reader, Iterable<ObjectId> ids)
       throws IOException {
-    var pack = new OutgoingPack(reader, _ -> false);
+    // A set uses only the indexes, whereas add() reads each entry, in random order here.
+    var objects = new ObjectSet(reader, new PackSequence(reader.openPacks()));
     for (ObjectId id : ids) {
       if (reader.has(id)) {
-        pack.add(id);
+        objects.add(id);
       }
     }
+    var pack = new OutgoingPack(reader, _ -> false);
+    pack.addAll(objects);
     return pack;
   }
 

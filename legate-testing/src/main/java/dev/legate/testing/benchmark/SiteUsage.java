@@ -55,7 +55,8 @@ public final class SiteUsage {
     return Streams.zip(
             initialMetrics.stream(),
             metrics.stream(),
-            (before, after) -> computeIncrease(before, after, name)).mapToDouble(Double::doubleValue)
+            (before, after) -> computeIncrease(before, after, name))
+        .mapToDouble(Double::doubleValue)
         .sum();
   }
 
