@@ -30,11 +30,7 @@ import picocli.CommandLine.Option;
 public final class ReplicationBenchmark extends FederationBenchmark {
   @Mixin private final PeakLoad load = new PeakLoad();
 
-  @Option(names = "--probe-rate", description = "Timed requests of each kind per second.")
-  private double probeRate = 4;
-
-  @Option(names = "--probe-bytes", description = "Size of each timed push.")
-  private int probeBytes = TrackedBranch.SMALL_PUSH_BYTES;
+  @Mixin private final CrossSiteProbes probes = new CrossSiteProbes();
 
   @Option(names = "--cost-rate", description = "Pushes per second while the CPU time is measured.")
   private double costRate = 200;
@@ -42,7 +38,7 @@ public final class ReplicationBenchmark extends FederationBenchmark {
   @Option(names = "--duration", description = "Length of each phase. Latencies take three.")
   private Duration duration = Duration.ofSeconds(30);
 
-  private final List<TrackedBranch> branches = Collections.synchronizedList(new ArrayList<>());
+  
 
   @Override
   void runScenario(TestCluster cluster) {
@@ -61,67 +57,12 @@ public final class ReplicationBenchmark extends FederationBenchmark {
 
     cluster.healLink();
     cluster.awaitConvergence();
-    TrackedBranch.verifyAll(cluster, branches);
+    probes.verifyBranches(cluster);
     load.verifyRefs();
   }
 
   private Phase createLatencyPhase(TestCluster cluster, TestUser user, List<TestProject> projects) {
-    Zipf popularity = new Zipf(projects.size());
-    Function<TestSite, TrackedBranch> createBranch =
-        owner ->
-            new TrackedBranch(
-                user, projects.get(popularity.drawIndex()), owner.name() + "/" + UUID.randomUUID());
-    Phase phase = load.createPhase();
-    phase.addProbe(
-        "lag",
-        probeRate,
-        lag ->
-            trackBranch(createBranch.apply(cluster.replica()))
-                .measureLag(cluster, probeBytes, lag));
-    phase.addOperation(
-        "local push",
-        probeRate,
-        () ->
-            trackBranch(createBranch.apply(cluster.replica()))
-                .tryPush(cluster.replica(), probeBytes)
-                .requireAcknowledged());
-    phase.addOperation(
-        "forwarded push",
-        probeRate,
-        () ->
-            trackBranch(createBranch.apply(cluster.primary()))
-                .tryPush(cluster.replica(), probeBytes)
-                .requireAcknowledged());
-    for (TestSite site : cluster.sites()) {
-      phase.addProbe(
-          "merge from " + site.name(),
-          probeRate,
-          latencies -> {
-            TrackedBranch target = createBranch.apply(cluster.primary());
-            target.push(site);
-            int number =
-                trackBranch(target.fork(site.name() + "/" + UUID.randomUUID()))
-                    .push(
-                        site,
-                        "review.create",
-                        "review.target=" + RefNames.shortenBranch(target.ref()))
-                    .reviewNumbers()
-                    .getFirst();
-            String path = target.project().apiPath("/pulls/" + number + "/merge");
-            latencies.measure(() ->
-                checkState(
-                    site.api(user).put(path, Map.of()).path("merged").asBoolean(),
-                    "%s did not merge",
-                    path));
-          });
-    }
-    return phase;
-  }
-
-  private TrackedBranch trackBranch(TrackedBranch branch) {
-    branches.add(branch);
-    return branch;
-  }
+    Phase phase = load.createPhase(); probes.addProbes(phase, cluster, user, projects); return phase; }
 
   /** Pushes at the replica only, so that the primary does nothing but receive. */
   private void measureCost(String name, TestCluster cluster) {
