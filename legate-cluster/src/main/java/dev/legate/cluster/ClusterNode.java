@@ -14,12 +14,9 @@ import dev.legate.cluster.shard.CatalogCopy;
 import dev.legate.cluster.shard.Listeners;
 import dev.legate.cluster.shard.LoadReporter;
 import dev.legate.cluster.shard.NodeContext;
-import dev.legate.cluster.shard.PackCollector;
 import dev.legate.cluster.shard.PeerRepairSource;
 import dev.legate.cluster.shard.PlacementReconciler;
-import dev.legate.cluster.shard.ProjectMover;
 import dev.legate.cluster.shard.ProjectRouter;
-import dev.legate.cluster.shard.RetentionEnforcer;
 import dev.legate.cluster.shard.RunningRequests;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
@@ -28,15 +25,12 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.topology.LoadCollector;
 import dev.legate.cluster.topology.ProjectDirectory;
 import dev.legate.cluster.topology.ProjectMoves;
-import dev.legate.cluster.topology.ShardPreassigner;
 import dev.legate.cluster.topology.SiteTopology;
-import dev.legate.cluster.topology.TopologyController;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.NodeStore;
-import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -64,7 +58,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final PlacementReconciler placementReconciler;
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
-  private final List<PeriodicTask> tasks;
+  private final ClusterTasks tasks;
   private final NodeReadiness readiness;
   private volatile BooleanSupplier serverStarted = () -> true;
 
@@ -88,10 +82,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         new ProjectDirectory(this, localCatalog, context.topology());
     router = new ProjectRouter(context, shards, projectDirectory, catalog);
     moves = new ProjectMoves(this, projectDirectory);
-    ProjectMover mover = new ProjectMover(context, shards, moves);
+
     loadReporter = new LoadReporter(context, shards);
     loadReporter.register(rpcServer);
-    LoadCollector loadCollector = new LoadCollector(loadReporter::tryFetchReport);
+
     runningRequests = new RunningRequests(context, projectDirectory);
     runningRequests.register(rpcServer);
     placementReconciler = new PlacementReconciler(context, shards, runningRequests);
@@ -99,69 +93,15 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     administration.register(rpcServer);
     new TransferService(shards).register(rpcServer);
     context.store().setRepairSource(new PeerRepairSource(context, shards));
-    TopologyController controller =
-        new TopologyController(
-            this,
-            context.topology(),
-            loadCollector,
-            context.consensus(),
-            id -> shards.get(id).client(),
-            foundingTopology);
-    RetentionEnforcer retention = new RetentionEnforcer(this, context.config(), context.meters());
-    PackCollector packCollector = new PackCollector(context, shards);
-    Scheduler scheduler = context.scheduler();
-    tasks =
-        List.of(
-            scheduler.createTask(
-                "catalog-refresh",
-                context.config().maxCatalogStaleness().dividedBy(10),
-                catalog::sync),
-            createCatalogWorker(
-                "replica-placement",
-                Duration.ofMillis(100),
-                () -> shards.reconcile(runningRequests)),
-            createCatalogWorker(
-                "topology-controller",
-                Duration.ofMillis(200),
-                () -> {
-                  controller.advance();
-                  return isLeader(METADATA_SHARD_ID);
-                }),
-            scheduler.createTask(
-                "shard-preassignment",
-                ShardPreassigner.INTERVAL,
-                new ShardPreassigner(this, projectDirectory)::assignNextIds),
-            scheduler.createTask(
-                "load-collection",
-                Duration.ofSeconds(1),
-                () -> {
-                  if (isLeader(METADATA_SHARD_ID)) {
-                    loadCollector.refreshLoads(context.topology().get());
-                  } else {
-                    loadCollector.clearLoads();
-                  }
-                }),
-            createCatalogWorker(
-                "project-moves",
-                Duration.ofMillis(100),
-                () -> {
-                  context.topology().reload();
-                  mover.advanceMove();
-                  return context.topology().get().hasMove();
-                }),
-            scheduler.createTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies),
-            scheduler.createTask(
-                "leadership-placement", Duration.ofMillis(250), this::advanceLeadership),
-            scheduler.createTask("leader-discovery", Duration.ofSeconds(1), this::refreshLeaders),
-            scheduler.createTask("log-compaction", Duration.ofSeconds(1), shards::compactLogs),
-            scheduler.createTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt),
-            scheduler.createTask(
-                "pack-collection", packCollector.getInterval(), packCollector::collectPacks),
-            scheduler.createTask(
-                "request-expiry", Duration.ofSeconds(30), retention::expireRequests),
-            scheduler.createTask("record-trimming", retention.getInterval(), retention::trimLogs),
-            scheduler.createTask(
-                "object-pruning", retention.getInterval(), retention::pruneObjects));
+    tasks = new ClusterTasks(this, context, shards);
+    tasks.addTask(
+        "catalog-refresh", context.config().maxCatalogStaleness().dividedBy(10), catalog::sync);
+    tasks.addTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership);
+    tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
+    tasks.addControllerTasks(
+        projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
+    tasks.addPlacementTasks(runningRequests, moves);
+    tasks.addRetentionTasks();
   }
 
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
@@ -211,7 +151,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     context.consensus().health().start(readiness::canServe, context.rpcClient()::renewConnections);
     shards.start();
     rpcServer.start();
-    tasks.forEach(PeriodicTask::start);
+    tasks.start();
   }
 
   /** Hands the shards that this node leads to other nodes, ahead of a planned stop. */
@@ -226,7 +166,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     rpcServer.close();
     context.rpcClient().close();
     context.consensus().close();
-    tasks.forEach(PeriodicTask::close);
+    tasks.close();
     shards.close();
   }
 
@@ -394,13 +334,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return context.getChannel(nodeName, purpose);
   }
 
-  private PeriodicTask createCatalogWorker(
-      String name, Duration interval, PeriodicTask.WorkerStep step) {
-    PeriodicTask worker = context.scheduler().createWorker(name, interval, step);
-    addCatalogListener(worker::signal);
-    return worker;
-  }
-
   private void drainIfCorrupt() {
     if (context.store().isDatabaseCorrupt() && !readiness.isDraining()) {
       logger.error("The database is corrupt. Restart this node to refill it from the others");
@@ -413,9 +346,5 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
       context.consensus().finishStarting();
     }
     placementReconciler.advance();
-  }
-
-  private void refreshLeaders() {
-    shards.list().forEach(Shard::refreshLeader);
   }
 }

@@ -1,45 +1,38 @@
 package dev.legate.testing.benchmark.federation;
 
-import dev.legate.testing.cluster.ClusterClient;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Maps;
 import dev.legate.core.ref.RefNames;
-import dev.legate.testing.benchmark.Latencies;
-import dev.legate.testing.benchmark.ProcessUsage;
 import dev.legate.testing.benchmark.workload.Zipf;
-import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Times the operations that cross the link, and their local counterparts. */
 final class CrossSiteProbes {
-@Option(names = "--probe-rate", description = "Timed requests of each kind per second.")
+  @Option(names = "--probe-rate", description = "Timed requests of each kind per second.")
   private double probeRate = 4;
 
   @Option(names = "--probe-bytes", description = "Size of each timed push.")
   private int probeBytes = TrackedBranch.SMALL_PUSH_BYTES;
 
-private final List<TrackedBranch> branches = Collections.synchronizedList(new ArrayList<>());
+  private final List<TrackedBranch> branches = Collections.synchronizedList(new ArrayList<>());
 
-void addProbes(Phase phase, ClusterClient cluster, TestUser user, List<TestProject> projects) {
+  void addProbes(Phase phase, ClusterClient cluster, TestUser user, List<TestProject> projects) {
     Zipf popularity = new Zipf(projects.size());
     Function<TestSite, TrackedBranch> createBranch =
         owner ->
             new TrackedBranch(
                 user, projects.get(popularity.drawIndex()), owner.name() + "/" + UUID.randomUUID());
-    
+
     phase.addProbe(
         "lag",
         probeRate,
@@ -83,11 +76,14 @@ void addProbes(Phase phase, ClusterClient cluster, TestUser user, List<TestProje
                     path));
           });
     }
-    }
+  }
 
-void verifyBranches(ClusterClient cluster) { TrackedBranch.verifyAll(cluster, branches); }
+  void verifyBranches(ClusterClient cluster) {
+    TrackedBranch.verifyAll(cluster, branches);
+  }
 
   private TrackedBranch trackBranch(TrackedBranch branch) {
     branches.add(branch);
     return branch;
-  }}
+  }
+}

@@ -26,8 +26,8 @@ public final class DrainBenchmark implements Runnable {
   enum Step {
     /** The processor time that both sites spend on a small push at the replica. */
     CPU,
-/** Forwarded pushes and merges at peak load. */
-FORWARDS,
+    /** Forwarded pushes and merges at peak load. */
+    FORWARDS,
     /** The replication of one push of 300 MB. */
     SINGLE,
     /** A backlog of updates that average 120 KB, and a fifth as many at the primary. */
@@ -42,7 +42,7 @@ FORWARDS,
   private static final Duration OPERATOR_TIMEOUT = Duration.ofHours(1);
 
   @Mixin private final PeakLoad load = new PeakLoad();
-@Mixin private final CrossSiteProbes probes = new CrossSiteProbes();
+  @Mixin private final CrossSiteProbes probes = new CrossSiteProbes();
 
   @Option(
       names = "--cluster",
@@ -84,8 +84,12 @@ FORWARDS,
     for (Step step : steps) {
       switch (step) {
         case CPU -> measureCpuTime(cluster);
-        case FORWARDS -> { Phase phase = load.createPhase(); probes.addProbes(phase, cluster, user, projects); measurePhase("forwards", phase); }
-case SINGLE ->
+        case FORWARDS -> {
+          Phase phase = load.createPhase();
+          probes.addProbes(phase, cluster, user, projects);
+          measurePhase("forwards", phase);
+        }
+        case SINGLE ->
             measureSinglePush(cluster, backlog.createBranch(cluster.replica(), idleProject));
         case SMALL, LARGE -> {
           createBacklog(cluster, backlog, step);
@@ -95,7 +99,8 @@ case SINGLE ->
       }
       cluster.awaitConvergence();
     }
-    backlog.verifyBranches(); probes.verifyBranches(cluster);
+    backlog.verifyBranches();
+    probes.verifyBranches(cluster);
     load.verifyRefs();
     System.out.println("Every site has every acknowledged push");
   }

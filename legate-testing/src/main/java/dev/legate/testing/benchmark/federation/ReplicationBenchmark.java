@@ -1,23 +1,15 @@
 package dev.legate.testing.benchmark.federation;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Maps;
-import dev.legate.core.ref.RefNames;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.ProcessUsage;
-import dev.legate.testing.benchmark.workload.Zipf;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,8 +29,6 @@ public final class ReplicationBenchmark extends FederationBenchmark {
 
   @Option(names = "--duration", description = "Length of each phase. Latencies take three.")
   private Duration duration = Duration.ofSeconds(30);
-
-  
 
   @Override
   void runScenario(TestCluster cluster) {
@@ -62,7 +52,10 @@ public final class ReplicationBenchmark extends FederationBenchmark {
   }
 
   private Phase createLatencyPhase(TestCluster cluster, TestUser user, List<TestProject> projects) {
-    Phase phase = load.createPhase(); probes.addProbes(phase, cluster, user, projects); return phase; }
+    Phase phase = load.createPhase();
+    probes.addProbes(phase, cluster, user, projects);
+    return phase;
+  }
 
   /** Pushes at the replica only, so that the primary does nothing but receive. */
   private void measureCost(String name, TestCluster cluster) {
