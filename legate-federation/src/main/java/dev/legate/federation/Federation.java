@@ -38,6 +38,9 @@ public interface Federation {
   /** Refuses while a restored site has yet to recover its later records from its peers. */
   void requireReadable();
 
+  /** Returns whether {@link #requireReadable} passes by this node's catalog. It never blocks. */
+  boolean isReadable();
+
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus getStatus();
 

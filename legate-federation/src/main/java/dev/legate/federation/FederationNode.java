@@ -185,6 +185,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
+  public boolean isReadable() {
+    return site.isReadable();
+  }
+
+  @Override
   public List<NumberReserve> listLowestReserves(int limit) {
     return activity.listLowestReserves(limit);
   }

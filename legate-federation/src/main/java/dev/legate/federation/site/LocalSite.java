@@ -64,7 +64,10 @@ public final class LocalSite {
 
   @CanIgnoreReturnValue
   public Topology loadTopology() {
-    ProjectView catalog = cluster.catalog();
+    return loadTopology(cluster.catalog());
+  }
+
+  private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
       List<SiteState> members = catalog.state().getSitesList();
       // A joining site replays the catalog from a time when it was not a member.
@@ -120,6 +123,12 @@ public final class LocalSite {
           "%s was restored from a backup or rolled back, and is unavailable until it has recovered its later records from %s"
               .formatted(name(), String.join(", ", topology.listPeers())));
     }
+  }
+
+  public boolean isReadable() {
+    ProjectView catalog = cluster.staleCatalog();
+    return (!cluster.dataLossMarker().isPresent() && catalog.local().find(RESTORED_KEY).isEmpty())
+        || loadTopology(catalog).listPeers().isEmpty();
   }
 
   /** Refuses unless this site may append to its own streams. */

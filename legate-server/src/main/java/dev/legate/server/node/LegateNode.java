@@ -178,7 +178,7 @@ public final class LegateNode implements AutoCloseable {
                         clock)));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
-    BooleanSupplier readiness = () -> !stopping && cluster.isReady();
+    BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
     new HealthRoutes(readiness, cluster, catalog.authenticator(), meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);

@@ -58,7 +58,19 @@ class RestoreTest {
           pushes.awaitProgress();
           cluster.restoreSite(site, backup);
           cluster.cutLink();
-          cluster.startSite(site);
+          cluster.startNode(site.node(0));
+          waitUntil(
+              "the start", () -> site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
+          waitUntil(
+              "the shards",
+              () ->
+                  site.api(cluster.admin())
+                      .get("/api/legate/v1/nodes")
+                      .path(0)
+                      .path("state")
+                      .asText()
+                      .equals("ready"));
+          assertThat(site.node(0).isReady()).isFalse();
           assertThatThrownBy(() -> site.smartHttp(user, main.project()).listRefs())
               .hasMessageContaining("restored from a backup");
           assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status())

@@ -3,6 +3,7 @@ package dev.legate.testing.git;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -11,8 +12,11 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,6 +55,35 @@ class HaproxyTest {
       git.run("push", "origin", "main");
       git.run("fetch", "--refetch", "origin", "main");
       assertThat(git.resolveRevision("FETCH_HEAD")).isEqualTo(commitId);
+    }
+  }
+
+  @Test
+  void reachesLiveNodesWhileNoneIsReady() throws IOException {
+    AtomicInteger probeCount = new AtomicInteger();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          probeCount.addAndGet(path.equals("/readyz") ? 1 : 0);
+          exchange.sendResponseHeaders(
+              Map.of("/healthz", 200, "/readyz", 503).getOrDefault(path, 418), -1);
+          exchange.close();
+        });
+    node.start();
+    try (var haproxy =
+        new ExampleHaproxy(proxyDirectory, site, _ -> "127.0.0.1:" + node.getAddress().getPort())) {
+      haproxy.configureRemote(git, user, project);
+      // HAProxy takes a node for ready until it has checked it.
+      await().atMost(TestCluster.TIMEOUT).until(() -> probeCount.get() > 12);
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> git.tryRun("ls-remote", "origin").stderr().contains("error: 418"));
+    } finally {
+      node.stop(0);
     }
   }
 
