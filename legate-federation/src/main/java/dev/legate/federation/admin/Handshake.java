@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.proto.SiteState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -53,7 +54,7 @@ public final class Handshake {
         .setProjectId(view.projectId())
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
-        .setStreamFault(log.getStreamFault())
+        .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0)).setStreamFault(log.getStreamFault())
         .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
         .setRefChecksum(
             request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())

@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.federation.proto.ProjectDigest;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -59,7 +60,7 @@ public final class Recovery {
    * By peer and project ID. Later records than the first digest's cannot come from the fenced
    * incarnation.
    */
-  private final Map<String, Map<Long, VersionVector>> targets = new HashMap<>();
+  private final Map<String, Map<Long, ProjectDigest>> targets = new HashMap<>();
 
   private final ListMultimap<String, Long> incompleteIdsByPeer = LinkedListMultimap.create();
   private List<String> fencedPeers = List.of();
@@ -154,11 +155,9 @@ public final class Recovery {
 
   private void checkProgress(String peer, DigestPair pair) {
     long projectId = pair.getProjectId();
-    VersionVector target =
-        targets
-            .computeIfAbsent(peer, _ -> new HashMap<>())
-            .computeIfAbsent(projectId, _ -> pair.remote().getApplied());
-    // A peer that was restored meanwhile has less than the target.
+    // A peer's new incarnation uses the sequence numbers of its lost records again.
+VersionVector target = targets.computeIfAbsent(peer, _ -> new HashMap<>()).merge(projectId, pair.remote(), (first, latest) -> first.getIncarnation() == latest.getIncarnation() ? first : latest).getApplied();
+    // A peer that is still recovering has less than the target.
     boolean reached =
         Stream.of(target, pair.remote().getApplied())
             .anyMatch(vector -> VersionVectors.covers(pair.local().getApplied(), vector));
