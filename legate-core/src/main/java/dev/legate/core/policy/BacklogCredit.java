@@ -27,7 +27,7 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
 
   /** For a receiver with many users, whom a start at the full rate would delay for seconds. */
   public static final BacklogCredit INITIAL_UNDER_LOAD =
-      new BacklogCredit(2 * MIN_USABLE_RATE, MAX_GROWTH / 5);
+      new BacklogCredit(2 * MIN_USABLE_RATE, MAX_GROWTH);
 
   /** Bounds the queue that a sender can build up in a link that is slower than its credit. */
   private static final double MAX_UNUSED_FACTOR = 2;
@@ -35,7 +35,10 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
   private static final double DECREASE_FACTOR = 0.8;
   private static final int MAX_DECREASES_PER_INTERVAL = 3;
 
-  /** Returns the credit for the next interval, given the rate that the sender achieved. */
+  /** Some growth always remains, so that the rate recovers on a node that stays busy. */
+public BacklogCredit limitGrowth(double maxGrowth) { return new BacklogCredit(bytesPerSecond, Math.min(growth, Math.max(GROWTH_STEP, maxGrowth))); }
+
+/** Returns the credit for the next interval, given the rate that the sender achieved. */
   public BacklogCredit advance(long achievedBytesPerSecond, int congestionLevel) {
     if (achievedBytesPerSecond == 0) {
       return INITIAL;

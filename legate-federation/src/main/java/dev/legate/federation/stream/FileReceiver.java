@@ -33,7 +33,10 @@ final class FileReceiver {
   static final SiteMethod<FileChunk, FileProgress> SEND_CHUNK =
       new SiteMethod<>("SendChunk", FileChunk.parser(), FileProgress.parser());
 
-  private record FileKey(long projectId, StoredFile file) {}
+  /** Longer writes would withhold the answers to a whole window, and so idle the link. */
+private static final long MAX_WRITE_BYTES = 2 << 20;
+
+private record FileKey(long projectId, StoredFile file) {}
 
   private record Pending(
       FileChunk chunk, Runnable beforeWrite, CompletableFuture<FileProgress> result) {}
@@ -96,9 +99,10 @@ final class FileReceiver {
 
     /** Removes the chunks that continue the first {@code endOffset} bytes without a gap. */
     private synchronized List<Pending> takeChunks(long endOffset) {
-      List<Pending> taken = new ArrayList<>();
+      List<Pending> taken = new ArrayList<>(); long startOffset = endOffset;
       while (!queue.isEmpty() && queue.element().chunk().getOffset() <= endOffset) {
-        taken.add(queue.remove());
+        if (endOffset - startOffset >= MAX_WRITE_BYTES) { changed = true; break; }
+taken.add(queue.remove());
         FileChunk chunk = taken.getLast().chunk();
         endOffset = Math.max(endOffset, chunk.getOffset() + chunk.getData().size());
       }
