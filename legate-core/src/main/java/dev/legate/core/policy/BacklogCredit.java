@@ -36,9 +36,11 @@ public record BacklogCredit(long bytesPerSecond, double growth) {
   private static final int MAX_DECREASES_PER_INTERVAL = 3;
 
   /** Some growth always remains, so that the rate recovers on a node that stays busy. */
-public BacklogCredit limitGrowth(double maxGrowth) { return new BacklogCredit(bytesPerSecond, Math.min(growth, Math.max(GROWTH_STEP, maxGrowth))); }
+  public BacklogCredit limitGrowth(double maxGrowth) {
+    return new BacklogCredit(bytesPerSecond, Math.min(growth, Math.max(GROWTH_STEP, maxGrowth)));
+  }
 
-/** Returns the credit for the next interval, given the rate that the sender achieved. */
+  /** Returns the credit for the next interval, given the rate that the sender achieved. */
   public BacklogCredit advance(long achievedBytesPerSecond, int congestionLevel) {
     if (achievedBytesPerSecond == 0) {
       return INITIAL;

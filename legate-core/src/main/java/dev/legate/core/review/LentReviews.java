@@ -21,10 +21,12 @@ public final class LentReviews {
 
   /** Returns the reviews for which this site must call {@code ReviewLoans.endLoan}. */
   public static List<Review> listReturnedReviews(ProjectView view) {
-    return listReviews(view).stream()
-        .filter(review -> view.leases().getOwner(Reviews.getScope(review)).equals(view.site()))
-        .filter(review -> view.leases().getOwner(Reviews.getSourceRef(review)).equals(view.site()))
-        .toList();
+    return listReviews(view).stream().filter(review -> isReturned(view, review)).toList();
+  }
+
+  static boolean isReturned(ProjectView view, Review review) {
+    return Stream.of(Reviews.getScope(review), Reviews.getSourceRef(review))
+        .allMatch(scope -> view.leases().getOwner(scope).equals(view.site()));
   }
 
   /** Orders a handoff of {@code scope} like the start or end of a loan that it can cause. */

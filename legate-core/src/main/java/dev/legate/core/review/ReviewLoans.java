@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -27,6 +29,11 @@ public final class ReviewLoans {
 
   /** Applies to the review what happened to its branch, and to the branch what the merge asked. */
   public static void endLoan(CommandContext context, Review review) {
+    // These reads also keep a later handoff of either scope from overtaking this record.
+    checkState(
+        LentReviews.isReturned(context.view(), review),
+        "review %s is still on loan",
+        review.getNumber());
     Optional<RefHistoryEntry> update = findLastSourceUpdate(context.view(), review);
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.clearLoan();

@@ -24,12 +24,15 @@ class BacklogCreditTest {
     assertThat(BacklogCredit.INITIAL.advance(LINK_RATE, 1).bytesPerSecond()).isLessThan(LINK_RATE);
   }
 
-  @Test void growsNoFasterThanHeadroomButNeverStops() {
-assertThat(credit.limitGrowth(0.25).advance(LINK_RATE, 0).bytesPerSecond()).isEqualTo(5 << 20);
-assertThat(credit.limitGrowth(-0.2).advance(LINK_RATE, 0).bytesPerSecond()).isStrictlyBetween(4L << 20, 4_400_000L);
-}
+  @Test
+  void growsNoFasterThanHeadroomButNeverStops() {
+    assertThat(credit.limitGrowth(0.25).advance(LINK_RATE, 0).bytesPerSecond()).isEqualTo(5 << 20);
+    assertThat(credit.limitGrowth(-0.2).advance(LINK_RATE, 0).bytesPerSecond())
+        .isStrictlyBetween(4L << 20, 4_400_000L);
+  }
 
-@Test void growsToAtMostTwiceTheRateOfTheLink() {
+  @Test
+  void growsToAtMostTwiceTheRateOfTheLink() {
     runIntervals(20, 6_000);
 
     assertThat(credit.bytesPerSecond()).isBetween(LINK_RATE, LINK_RATE * 2);

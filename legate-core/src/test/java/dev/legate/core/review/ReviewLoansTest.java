@@ -21,6 +21,8 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.stream.Dependencies;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each test starts when the primary has received a replica's review for a merge. */
@@ -96,6 +98,22 @@ class ReviewLoansTest extends TwoSiteFixture {
                     .setOldHeadId(formatId(2))
                     .setNewHeadId(formatId(3))),
         Code.CONFLICT);
+  }
+
+  @Test
+  void releaseOfTheBranchCannotOvertakeTheEndOfTheLoan() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
+    frankfurt.deliverTo(bangalore);
+    long endSequence = bangalore.view().log().getAppliedSequence("bangalore");
+    bangalore.accept(
+        Command.newBuilder().setRequestId("release").setReleaseScope("refs/heads/" + BRANCH));
+
+    assertThat(
+            Dependencies.select(bangalore.view(), "frankfurt", Set.of(), "release").orElseThrow())
+        .map(logged -> logged.record().getSequence())
+        .containsExactly(endSequence, endSequence + 1);
   }
 
   @Test

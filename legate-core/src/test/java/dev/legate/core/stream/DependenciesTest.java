@@ -87,6 +87,41 @@ class DependenciesTest extends TwoSiteFixture {
     assertThat(selectForSubject(frankfurt, bangalore, "refs/tags/v1")).containsExactly(row, rule);
   }
 
+  @Test
+  void indexAgreesWithSelectionUntilBacklogIsDelivered() {
+    BacklogIndex index = new BacklogIndex();
+    pushBranch("bangalore/a", 2);
+    index.addRecord(readLastRecord(), "frankfurt");
+
+    pushBranch("bangalore/b", 3);
+    assertThat(index.mayOvertake(readLastRecord().record())).isTrue();
+    pushBranch("bangalore/a", 4);
+    assertThat(index.mayOvertake(readLastRecord().record())).isFalse();
+    index.removeBefore(readLastRecord().position());
+    assertThat(index.mayOvertake(readLastRecord().record())).isTrue();
+  }
+
+  @Test
+  void earlyRecordIsFinalUntilPrimaryIsRestored() {
+    long overtaken = pushBranch("bangalore/a", 2);
+    long early = pushBranch("bangalore/b", 3);
+    Command.Builder command = frankfurt.buildAcknowledgement();
+
+    command.getAcknowledgeBuilder().addEarlySequences(early);
+    bangalore.accept(command);
+    assertThat(bangalore.view().isFinal("bangalore", early)).isTrue();
+    assertThat(bangalore.view().isFinal("bangalore", overtaken)).isFalse();
+
+    command.getAcknowledgeBuilder().clearEarlySequences().setRewind(true);
+    bangalore.accept(command);
+    assertThat(bangalore.view().isFinal("bangalore", early)).isFalse();
+  }
+
+  private LoggedRecord readLastRecord() {
+    LogView log = bangalore.view().log();
+    return log.find(log.state().getPosition()).orElseThrow();
+  }
+
   @CanIgnoreReturnValue
   private long pushBranch(String branch, int commit) {
     return bangalore.accept(bangalore.buildPush(branch, commit)).getSequence();

@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.SiteState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -10,6 +9,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.stream.Divergence;
@@ -54,7 +54,8 @@ public final class Handshake {
         .setProjectId(view.projectId())
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
-        .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0)).setStreamFault(log.getStreamFault())
+        .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0))
+        .setStreamFault(log.getStreamFault())
         .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
         .setRefChecksum(
             request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())

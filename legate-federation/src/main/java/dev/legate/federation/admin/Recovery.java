@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.federation.proto.ProjectDigest;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.LinkedListMultimap;
@@ -12,6 +11,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.DigestRequest;
+import dev.legate.federation.proto.ProjectDigest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -156,7 +156,15 @@ public final class Recovery {
   private void checkProgress(String peer, DigestPair pair) {
     long projectId = pair.getProjectId();
     // A peer's new incarnation uses the sequence numbers of its lost records again.
-VersionVector target = targets.computeIfAbsent(peer, _ -> new HashMap<>()).merge(projectId, pair.remote(), (first, latest) -> first.getIncarnation() == latest.getIncarnation() ? first : latest).getApplied();
+    VersionVector target =
+        targets
+            .computeIfAbsent(peer, _ -> new HashMap<>())
+            .merge(
+                projectId,
+                pair.remote(),
+                (first, latest) ->
+                    first.getIncarnation() == latest.getIncarnation() ? first : latest)
+            .getApplied();
     // A peer that is still recovering has less than the target.
     boolean reached =
         Stream.of(target, pair.remote().getApplied())

@@ -33,7 +33,8 @@ public final class CreditIssuer {
   private int congestionLevel;
   private int writeCount;
   private boolean underLoad;
-  private int loadLevel; private double maxGrowth = 1;
+  private int loadLevel;
+  private double maxGrowth = 1;
 
   public CreditIssuer(MeterRegistry meters) {
     this.meters = meters;
@@ -44,11 +45,13 @@ public final class CreditIssuer {
     detector.addSample(TimeUnit.MICROSECONDS.convert(latency));
   }
 
-  synchronized void closeInterval(boolean connected, boolean diskBehind, int measuredLoadLevel, double cpuHeadroom) {
+  synchronized void closeInterval(
+      boolean connected, boolean diskBehind, int measuredLoadLevel, double cpuHeadroom) {
     // Busy processors alone delay nobody on a node without users.
     loadLevel = writeCount > 0 || measuredLoadLevel > 1 ? measuredLoadLevel : 0;
     underLoad = writeCount >= MIN_WRITES_UNDER_LOAD;
-    writeCount = 0; maxGrowth = underLoad ? cpuHeadroom : 1;
+    writeCount = 0;
+    maxGrowth = underLoad ? cpuHeadroom : 1;
     congestionLevel = detector.closeInterval(!backlogEnd.isExpired(), connected);
     int diskLevel = diskBehind ? 1 : 0;
     if (!backlogEnd.isExpired()) {
@@ -79,8 +82,10 @@ public final class CreditIssuer {
     BacklogCredit credit =
         underLoad && achievedBytesPerSecond == 0
             ? BacklogCredit.INITIAL_UNDER_LOAD
-            : previous.limitGrowth(maxGrowth).advance(
-                achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));
+            : previous
+                .limitGrowth(maxGrowth)
+                .advance(
+                    achievedBytesPerSecond, Math.max(congestionLevel, reducible ? loadLevel : 0));
     credits.put(sender, credit);
     return credit.bytesPerSecond();
   }

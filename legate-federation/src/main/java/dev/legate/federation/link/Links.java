@@ -89,7 +89,8 @@ public final class Links {
             credits.closeInterval(
                 list().stream().allMatch(PeerLink::isConnected),
                 cluster.isDiskBehind(),
-                load.measureLevel(), load.getHeadroom()));
+                load.measureLevel(),
+                load.getHeadroom()));
   }
 
   /** Returns the links in the order in which their sites joined. */

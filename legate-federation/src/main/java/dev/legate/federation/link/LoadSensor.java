@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Senses the delays that users have before their commits start: processors and read barriers. */
 final class LoadSensor {
-  private static final double MAX_CPU_LOAD = 0.85; private static final double TARGET_CPU_LOAD = 0.75;
+  private static final double MAX_CPU_LOAD = 0.85;
+  private static final double TARGET_CPU_LOAD = 0.75;
 
   /** One collection or compilation fills a single interval, but delays few users. */
   private static final double CPU_SAMPLE_WEIGHT = 0.5;
@@ -28,9 +29,11 @@ final class LoadSensor {
   }
 
   /** Returns the fraction of the processors that more backlog could use without delaying users. */
-double getHeadroom() { return TARGET_CPU_LOAD - cpuLoad; }
+  double getHeadroom() {
+    return TARGET_CPU_LOAD - cpuLoad;
+  }
 
-/** Returns the level of congestion since the previous call, or 0 for none. */
+  /** Returns the level of congestion since the previous call, or 0 for none. */
   int measureLevel() {
     long count = barriers.count() - lastCount;
     double totalMillis = barriers.totalTime(TimeUnit.MILLISECONDS) - lastTotalMillis;

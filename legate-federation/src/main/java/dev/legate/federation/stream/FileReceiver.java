@@ -26,17 +26,17 @@ import java.util.function.LongFunction;
 
 /**
  * Appends the chunks of a file in order, although they arrive over several connections. One task
- * for each file writes all consecutive chunks that are there at once, so a node that falls behind
- * does less work for each.
+ * for each file writes consecutive chunks together, so a node that falls behind does less work for
+ * each.
  */
 final class FileReceiver {
   static final SiteMethod<FileChunk, FileProgress> SEND_CHUNK =
       new SiteMethod<>("SendChunk", FileChunk.parser(), FileProgress.parser());
 
   /** Longer writes would withhold the answers to a whole window, and so idle the link. */
-private static final long MAX_WRITE_BYTES = 2 << 20;
+  private static final long MAX_WRITE_BYTES = 2 << 20;
 
-private record FileKey(long projectId, StoredFile file) {}
+  private record FileKey(long projectId, StoredFile file) {}
 
   private record Pending(
       FileChunk chunk, Runnable beforeWrite, CompletableFuture<FileProgress> result) {}
@@ -99,10 +99,14 @@ private record FileKey(long projectId, StoredFile file) {}
 
     /** Removes the chunks that continue the first {@code endOffset} bytes without a gap. */
     private synchronized List<Pending> takeChunks(long endOffset) {
-      List<Pending> taken = new ArrayList<>(); long startOffset = endOffset;
+      List<Pending> taken = new ArrayList<>();
+      long startOffset = endOffset;
       while (!queue.isEmpty() && queue.element().chunk().getOffset() <= endOffset) {
-        if (endOffset - startOffset >= MAX_WRITE_BYTES) { changed = true; break; }
-taken.add(queue.remove());
+        if (endOffset - startOffset >= MAX_WRITE_BYTES) {
+          changed = true;
+          break;
+        }
+        taken.add(queue.remove());
         FileChunk chunk = taken.getLast().chunk();
         endOffset = Math.max(endOffset, chunk.getOffset() + chunk.getData().size());
       }

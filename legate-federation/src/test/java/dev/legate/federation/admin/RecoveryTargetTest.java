@@ -1,14 +1,16 @@
 package dev.legate.federation.admin;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.proto.ProjectDigest;
-import org.junit.jupiter.api.Test;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import java.util.Optional;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.legate.core.ProjectView.CATALOG_ID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 class RecoveryTargetTest implements Recovery.Environment {
   private static final String PEER = "frankfurt";
 
@@ -36,13 +38,25 @@ class RecoveryTargetTest implements Recovery.Environment {
     assertThat(tryFinish(12, createDigest(20, 1))).isTrue();
   }
 
-  @Override public List<String> listRequiredPeers() { return List.of(PEER); }
+  @Override
+  public List<String> listRequiredPeers() {
+    return List.of(PEER);
+  }
 
-  @Override public List<String> listAbandonedPeers() { return List.of(); }
+  @Override
+  public List<String> listAbandonedPeers() {
+    return List.of();
+  }
 
-  @Override public List<Long> listProjectIds() { return List.of(CATALOG_ID); }
+  @Override
+  public List<Long> listProjectIds() {
+    return List.of(CATALOG_ID);
+  }
 
-  @Override public boolean isDeleted(long projectId) { return false; }
+  @Override
+  public boolean isDeleted(long projectId) {
+    return false;
+  }
 
   /** Starts the recovery again, and returns whether it finishes without a pause. */
   private boolean tryFinish(long localSequence, ProjectDigest remote) {
@@ -50,14 +64,24 @@ class RecoveryTargetTest implements Recovery.Environment {
     while (true) {
       RecoveryEffect effect = recovery.poll().orElseThrow();
       if (effect instanceof RecoveryEffect.ExchangeDigests exchange) {
-        exchange.completion().accept(List.of(new DigestPair(createDigest(localSequence, 0), remote, Optional.empty())));
-      } else if (effect instanceof RecoveryEffect.Pause || effect instanceof RecoveryEffect.Finish) {
+        exchange
+            .completion()
+            .accept(
+                List.of(new DigestPair(createDigest(localSequence, 0), remote, Optional.empty())));
+      } else if (effect instanceof RecoveryEffect.Pause
+          || effect instanceof RecoveryEffect.Finish) {
         return effect instanceof RecoveryEffect.Finish;
       }
     }
   }
 
   private static ProjectDigest createDigest(long sequence, int incarnation) {
-    return ProjectDigest.newBuilder().setProjectId(CATALOG_ID).setIncarnation(incarnation).setApplied(VersionVector.newBuilder().putHeads(PEER, StreamHead.newBuilder().setSequence(sequence).build())).build();
+    return ProjectDigest.newBuilder()
+        .setProjectId(CATALOG_ID)
+        .setIncarnation(incarnation)
+        .setApplied(
+            VersionVector.newBuilder()
+                .putHeads(PEER, StreamHead.newBuilder().setSequence(sequence).build()))
+        .build();
   }
 }
