@@ -106,8 +106,11 @@ final class PeerClient implements AutoCloseable {
         request.content().size() <= PeerServer.MAX_NONBLOCKING_BYTES
             ? pool.pollIdleConnection(Duration.ZERO)
             : null;
+    Optional<String> recentFailure = pool.findRecentFailure();
     if (connection != null) {
       sendRequest(call, connection);
+    } else if (recentFailure.isPresent()) {
+      failCall(call, new NotSentException(node, recentFailure.get()));
     } else {
       executor.execute(() -> {
         try {
@@ -204,22 +207,30 @@ final class PeerClient implements AutoCloseable {
     // No lock: Raft's threads would queue on it behind a virtual thread that waits for a carrier.
     private final Deque<PeerConnection> idle = new ConcurrentLinkedDeque<>();
     private final Semaphore idleCount = new Semaphore(0);
-    private Future<?> handshake = CompletableFuture.completedFuture(true);
-    private Deadline nextHandshakeRetry = Deadline.after(Duration.ZERO);
+    private volatile Future<?> handshake = CompletableFuture.completedFuture(true);
+    private volatile Deadline nextHandshakeRetry = Deadline.after(Duration.ZERO);
 
     Pool(String node) {
       this.node = node;
     }
 
+    /** Returns why the peer was unreachable, if it is too early to dial it again. */
+    Optional<String> findRecentFailure() {
+      Future<?> attempt = handshake;
+      return attempt.state() == Future.State.FAILED && !nextHandshakeRetry.isExpired()
+          ? Optional.of(attempt.exceptionNow().toString())
+          : Optional.empty();
+    }
+
     /** Returns the first connection that another call releases or a handshake produces. */
     PeerConnection acquireConnection(BooleanSupplier overdue) throws NotSentException {
       PeerConnection connection = pollIdleConnection(Duration.ZERO);
-      while (connection == null) {
+      for (int pollCount = 1; connection == null; pollCount++) {
         if (overdue.getAsBoolean()) {
           throw new NotSentException(node, "no connection was available in time");
         }
         Future<?> attempt = startOrJoinHandshake();
-        connection = pollIdleConnection(POLL_INTERVAL);
+        connection = pollIdleConnection(POLL_INTERVAL.multipliedBy(pollCount));
         if (connection == null && attempt.state() == Future.State.FAILED) {
           throw new NotSentException(node, attempt.exceptionNow().toString());
         }

@@ -142,10 +142,7 @@ abstract class BlockingStream<S, R> implements RpcStream<S, R> {
   }
 
   final RpcException toException(Status status, boolean possiblyDelivered) {
-    return new RpcException(
-        "%s failed: %s (%s)".formatted(description, status.getCode(), status.getDescription()),
-        possiblyDelivered,
-        status.getCause());
+    return RpcException.of(description, status, possiblyDelivered);
   }
 
   private void update(Runnable change) {

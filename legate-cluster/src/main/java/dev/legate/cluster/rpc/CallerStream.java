@@ -14,12 +14,12 @@ import io.grpc.Status;
 /** The client's end of a call. */
 final class CallerStream<Q, R> extends BlockingStream<Q, R> {
   private final ClientCall<Q, R> call;
-  private volatile boolean reachedTransport;
+  private final DeliveryTracer tracer = new DeliveryTracer();
   private boolean outputEnded;
 
-  CallerStream(Channel channel, MethodDescriptor<Q, R> method, CallOptions options, String node) {
+  CallerStream(Channel channel, MethodDescriptor<Q, R> method, String node) {
     super(method.getFullMethodName() + " at " + node);
-    call = channel.newCall(method, options.withStreamTracerFactory(new TransportTracerFactory()));
+    call = channel.newCall(method, CallOptions.DEFAULT.withStreamTracerFactory(tracer));
   }
 
   void start() {
@@ -75,21 +75,8 @@ final class CallerStream<Q, R> extends BlockingStream<Q, R> {
       } else if (refusal != null) {
         onFailed(new RefusedException(refusal));
       } else {
-        onFailed(toException(status, reachedTransport));
+        onFailed(toException(status, tracer.hasReachedTransport()));
       }
-    }
-  }
-
-  private final class TransportTracerFactory extends ClientStreamTracer.Factory {
-    @Override
-    public ClientStreamTracer newClientStreamTracer(
-        ClientStreamTracer.StreamInfo info, Metadata headers) {
-      return new ClientStreamTracer() {
-        @Override
-        public void streamCreated(Attributes transportAttributes, Metadata streamHeaders) {
-          reachedTransport = true;
-        }
-      };
     }
   }
 }

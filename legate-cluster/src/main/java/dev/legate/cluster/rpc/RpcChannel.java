@@ -63,23 +63,16 @@ public final class RpcChannel {
    */
   public <Q extends Message, R extends Message> R call(
       RpcMethod<Q, R> method, Q request, Duration timeout) {
-    try (CallerStream<Q, R> stream =
-        startCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout))) {
-      stream.writeMessage(request);
-      stream.finishSending();
-      // The deadline expires first, and reports whether the request was sent.
-      Duration receiveTimeout = timeout.plusSeconds(1);
-      R response = stream.receive(receiveTimeout);
-      if (response == null || stream.receive(receiveTimeout) != null) {
-        throw stream.toException(Status.INTERNAL.withDescription("expected one response"), true);
-      }
-      return response;
-    }
+    skipBackoff();
+    return new UnaryCall<>(channel, method.descriptor(), timeout, peer.node()).exchangeMessages(request);
   }
 
   /** Starts a streaming call, which the caller must close. */
   public <Q extends Message, R extends Message> RpcStream<Q, R> openStream(RpcMethod<Q, R> method) {
-    return startCall(method, CallOptions.DEFAULT);
+    skipBackoff();
+    CallerStream<Q, R> stream = new CallerStream<>(channel, method.descriptor(), peer.node());
+    stream.start();
+    return stream;
   }
 
   /** Returns whether the connection is established, and starts to establish it if not. */
@@ -108,15 +101,6 @@ public final class RpcChannel {
 
   synchronized void close() {
     channel.shutdownNow();
-  }
-
-  private <Q extends Message, R extends Message> CallerStream<Q, R> startCall(
-      RpcMethod<Q, R> method, CallOptions options) {
-    skipBackoff();
-    CallerStream<Q, R> stream =
-        new CallerStream<>(channel, method.descriptor(), options, peer.node());
-    stream.start();
-    return stream;
   }
 
   /** gRPC would wait up to two minutes before it dials a node that has been down. */

@@ -1,5 +1,6 @@
 package dev.legate.cluster.rpc;
 
+import io.grpc.Status;
 import dev.legate.storage.scheduler.Outage;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,13 @@ public final class RpcException extends RuntimeException implements Outage {
   RpcException(String message, boolean possiblyDelivered, @Nullable Throwable cause) {
     super(message, cause);
     this.possiblyDelivered = possiblyDelivered;
+  }
+
+  static RpcException of(String call, Status status, boolean possiblyDelivered) {
+    return new RpcException(
+        "%s failed: %s (%s)".formatted(call, status.getCode(), status.getDescription()),
+        possiblyDelivered,
+        status.getCause());
   }
 
   /** Returns false only if the request never left this node, and so can have no effect. */

@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class RpcServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
-  // The caller's deadline normally ends a stalled unary call long before this.
-  private static final Duration UNARY_TRANSFER_TIMEOUT = Duration.ofMinutes(5);
-
   /** Answers one request. */
   @FunctionalInterface
   public interface UnaryHandler<Q, R> {
@@ -52,6 +49,10 @@ public final class RpcServer implements AutoCloseable {
   public interface StreamHandler<Q, R> {
     void handle(NodeIdentity caller, RpcStream<R, Q> stream)
         throws IOException, InterruptedException;
+  }
+
+  private interface CallStarter<Q, R> {
+    ServerCall.Listener<Q> startCall(NodeIdentity caller, ServerCall<Q, R> call);
   }
 
   private final String site;
@@ -76,19 +77,23 @@ public final class RpcServer implements AutoCloseable {
 
   public <Q extends Message, R extends Message> void register(
       RpcMethod<Q, R> method, UnaryHandler<Q, R> handler) {
-    registerStream(
-        method,
-        (caller, stream) -> {
-          Q request = requireNonNull(stream.receive(UNARY_TRANSFER_TIMEOUT), "request");
-          stream.send(handler.handle(caller, request), UNARY_TRANSFER_TIMEOUT);
-        });
+    addMethod(method, (caller, call) -> startUnaryCall(handler, caller, call));
   }
 
   public <Q extends Message, R extends Message> void registerStream(
       RpcMethod<Q, R> method, StreamHandler<Q, R> handler) {
+    addMethod(method, (caller, call) -> {
+      HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
+      ServerCall.Listener<Q> listener = stream.start();
+      Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
+      return listener;
+    });
+  }
+
+  private <Q extends Message, R extends Message> void addMethod(RpcMethod<Q, R> method, CallStarter<Q, R> starter) {
     ServerMethodDefinition<Q, R> definition =
         ServerMethodDefinition.create(
-            method.descriptor(), (call, headers) -> startCall(method, handler, call));
+            method.descriptor(), (call, headers) -> startCall(method, starter, call));
     checkState(
         methods.putIfAbsent(method.name(), definition) == null,
         "Method %s is already registered",
@@ -121,7 +126,7 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private <Q extends Message, R extends Message> ServerCall.Listener<Q> startCall(
-      RpcMethod<Q, R> method, StreamHandler<Q, R> handler, ServerCall<Q, R> call) {
+      RpcMethod<Q, R> method, CallStarter<Q, R> starter, ServerCall<Q, R> call) {
     NodeIdentity caller;
     try {
       caller =
@@ -141,10 +146,27 @@ public final class RpcServer implements AutoCloseable {
       return rejectCall(
           call, Status.PERMISSION_DENIED.withDescription("only for nodes of site " + site));
     }
+    return starter.startCall(caller, call);
+  }
+
+  /** The handler's thread starts with the request, so it never waits for the transport. */
+  private static <Q, R> ServerCall.Listener<Q> startUnaryCall(UnaryHandler<Q, R> handler, NodeIdentity caller, ServerCall<Q, R> call) {
     HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
-    ServerCall.Listener<Q> listener = stream.start();
-    Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
-    return listener;
+    call.request(2);
+    return new ServerCall.Listener<>() {
+      private @Nullable Q request;
+
+      @Override
+      public void onMessage(Q message) {
+        request = message;
+      }
+
+      @Override
+      public void onHalfClose() {
+        StreamHandler<Q, R> respond = (_, _) -> stream.writeMessage(handler.handle(caller, requireNonNull(request, "request")));
+        Thread.ofVirtual().name(call.getMethodDescriptor().getFullMethodName()).start(() -> runHandler(respond, caller, stream));
+      }
+    };
   }
 
   private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Status status) {
