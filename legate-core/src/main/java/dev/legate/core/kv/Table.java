@@ -35,6 +35,7 @@ public final class Table<V> {
   private final Function<byte[], V> decoder;
 
   private final boolean holdsPermissions;
+  private final DecodedRows<V> decodedRows = new DecodedRows<>();
 
   private Table(int id, Function<V, byte[]> encoder, Function<byte[], V> decoder) {
     this(id, encoder, decoder, /* holdsPermissions= */ false);
@@ -115,6 +116,11 @@ public final class Table<V> {
 
   byte[] encodeValue(V value) {
     return encoder.apply(value);
+  }
+
+  /** Like {@link #decodeValue}, for a row that may be read again soon. */
+  V decodeRow(byte[] shardKey, byte[] bytes) {
+    return decodedRows.getValue(shardKey, bytes, decoder);
   }
 
   V decodeValue(byte[] bytes) {

@@ -54,7 +54,9 @@ public class Tables {
   }
 
   public <V> Optional<V> find(Table<V> table, Key key) {
-    return Optional.ofNullable(reader.get(table.encodeKey(projectId, key))).map(table::decodeValue);
+    byte[] shardKey = table.encodeKey(projectId, key);
+    byte[] value = reader.get(shardKey);
+    return value == null ? Optional.empty() : Optional.of(table.decodeRow(shardKey, value));
   }
 
   /** Visits the values under {@code prefix} until the visitor returns false. */

@@ -1,5 +1,7 @@
 package dev.legate.storage.db;
 
+import java.util.Properties;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -86,7 +88,10 @@ final class DatabaseOptions implements AutoCloseable {
   }
 
   private ColumnFamilyOptions newFamilyOptions(LRUCache cache, long cacheBytes) {
-    return track(new ColumnFamilyOptions())
+    // A table's next write is mostly beside its last one. The Java API has no setter for this.
+    Properties hints = new Properties();
+    hints.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:" + TABLE_PREFIX_BYTES);
+    return track(requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints)))
         .setWriteBufferSize(cacheBytes / 8)
         .setMaxWriteBufferNumber(4)
         // Large values are pushed objects, which compaction would copy until their early deletion.
