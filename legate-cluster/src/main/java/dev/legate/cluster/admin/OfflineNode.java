@@ -1,5 +1,6 @@
 package dev.legate.cluster.admin;
 
+import dev.legate.cluster.proto.CommittedEntry;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
@@ -67,8 +68,7 @@ final class OfflineNode {
             .setExclusion(Exclusion.getDefaultInstance())
             .build()
             .toByteString();
-    applier.apply(
-        new LogPosition(last.term() + TERM_GAP, last.index() + 1), content.concat(inclusion));
+    applier.applyEntries(List.of(CommittedEntry.newBuilder().setTerm(last.term() + TERM_GAP).setIndex(last.index() + 1).setContent(content.concat(inclusion)).build()));
     store.openShard(shardId).flush();
   }
 

@@ -1,5 +1,8 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.collect.Lists;
+import dev.legate.cluster.proto.CommittedEntry;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
@@ -10,6 +13,9 @@ import java.util.function.LongSupplier;
 
 /** Passes committed entries to a group's state machine. */
 final class EntryApplier {
+  /** Bounds the memory of one write, and how long its first result waits for the others. */
+  private static final int MAX_BATCH_ENTRY_COUNT = 8;
+
   /** Stores a membership that outlives its entry in the log. */
   interface MembershipWriter {
     void writeMembership(RaftEntry entry) throws IOException;
@@ -35,7 +41,20 @@ final class EntryApplier {
   }
 
   void applyEntries(List<RaftEntry> entries) throws IOException {
-    for (RaftEntry entry : entries) {
+    for (List<RaftEntry> batch : Lists.partition(entries, MAX_BATCH_ENTRY_COUNT)) {
+      List<CommittedEntry> committed = new ArrayList<>();
+      for (RaftEntry entry : batch) {
+        prepareEntry(entry);
+        committed.add(RaftLog.toCommittedEntry(entry));
+      }
+      List<ByteString> results = applier.applyEntries(committed);
+      for (int index = 0; index < batch.size(); index++) {
+        resultListener.accept(RaftLog.getPosition(batch.get(index)), results.get(index));
+      }
+    }
+  }
+
+  private void prepareEntry(RaftEntry entry) throws IOException {
       LogPosition position = RaftLog.getPosition(entry);
       ByteString content = entry.getPayload().getContent();
       // This release lacks the rules by which another member may have evaluated the entry.
@@ -47,7 +66,5 @@ final class EntryApplier {
         membershipWriter.writeMembership(entry);
         storedMembership = Membership.decode(entry.getMembership());
       }
-      resultListener.accept(position, applier.apply(position, content));
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.CommittedEntry;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.storage.LogPosition;
@@ -16,9 +18,8 @@ public interface LogApplier {
   boolean hasEarlierFormat(ByteString content);
 
   /**
-   * Applies the next committed entry and returns its result. An exception stops the member.
-   *
-   * @param content empty for Raft's own entries
+   * Applies the next committed entries atomically, and returns the result of each. An exception
+   * stops the member.
    */
-  ByteString apply(LogPosition position, ByteString content) throws IOException;
+  List<ByteString> applyEntries(List<CommittedEntry> entries) throws IOException;
 }

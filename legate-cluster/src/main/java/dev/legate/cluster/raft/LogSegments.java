@@ -113,7 +113,7 @@ final class LogSegments {
     for (Segment segment : listSegments()) {
       for (RaftEntry entry : segment.readContents().entries()) {
         if (entry.getIndex() == applier.getAppliedPosition().index() + 1) {
-          applier.apply(RaftLog.getPosition(entry), entry.getPayload().getContent());
+          var _ = applier.applyEntries(List.of(RaftLog.toCommittedEntry(entry)));
         }
       }
     }

@@ -227,12 +227,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
             : callOnPlatformThread(() -> runner.readCommitted(position.index() + 1, appliedIndex));
     return Optional.of(
         entries.stream()
-            .map(entry ->
-                CommittedEntry.newBuilder()
-                    .setTerm(entry.getTerm())
-                    .setIndex(entry.getIndex())
-                    .setContent(entry.getPayload().getContent())
-                    .build())
+            .map(RaftLog::toCommittedEntry)
             .toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.CommittedEntry;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -88,6 +89,10 @@ final class RaftLog {
 
   static LogPosition getPosition(RaftEntry entry) {
     return new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  static CommittedEntry toCommittedEntry(RaftEntry entry) {
+    return CommittedEntry.newBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex()).setContent(entry.getPayload().getContent()).build();
   }
 
   static ByteString encodeExclusion(Exclusion exclusion) {

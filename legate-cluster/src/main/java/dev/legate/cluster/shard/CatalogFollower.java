@@ -63,7 +63,7 @@ final class CatalogFollower {
 
   private void applyEntries(ReadLogResponse response) throws IOException {
     for (CommittedEntry entry : response.getEntriesList()) {
-      applier.apply(new LogPosition(entry.getTerm(), entry.getIndex()), entry.getContent());
+      applier.applyEntries(List.of(entry));
     }
     context.topology().reload();
     busy =

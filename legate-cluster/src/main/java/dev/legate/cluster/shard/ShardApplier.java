@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.cluster.proto.CommittedEntry;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -38,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies log entries to a shard's store, each in one atomic write. One thread applies at a time.
+ * Applies log entries to a shard's store, each batch in one atomic write. One thread applies at a time.
  */
 public final class ShardApplier implements LogApplier {
   /** Makes a file that a committed command names durable on this node. */
@@ -111,26 +112,27 @@ public final class ShardApplier implements LogApplier {
 
   @Override
   @CanIgnoreReturnValue
-  public ByteString apply(LogPosition position, ByteString content) throws IOException {
-    checkState(
-        position.index() == applied.index() + 1,
-        "Non-contiguous log: shardId=%s, position=%s, applied=%s",
-        shardId,
-        position,
-        applied);
+  public List<ByteString> applyEntries(List<CommittedEntry> entries) throws IOException {
     WriteBuffer buffer = new WriteBuffer(store.reader());
     List<Evaluation> evaluations = new ArrayList<>();
-    BatchResult result = BatchResult.getDefaultInstance();
-    CommandBatch batch = CommandBatch.parseFrom(content);
-    if (batch.hasExclusion()) {
-      new MutableTables(buffer, ShardView.SHARD_TABLES_ID)
-          .put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+    List<ByteString> results = new ArrayList<>();
+    LogPosition position = applied;
+    Exclusion lastExclusion = exclusion;
+    long entryBytes = 0;
+    for (CommittedEntry entry : entries) {
+      checkState(
+          entry.getIndex() == position.index() + 1,
+          "Non-contiguous log: shardId=%s, index=%s, applied=%s",
+          shardId,
+          entry.getIndex(),
+          position);
+      position = new LogPosition(entry.getTerm(), entry.getIndex());
+      entryBytes += Math.max(MIN_COUNTED_ENTRY_BYTES, entry.getContent().size());
+      CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
+      lastExclusion = batch.hasExclusion() ? batch.getExclusion() : lastExclusion;
+      results.add(evaluateEntry(batch, entry.getIndex(), buffer, evaluations).toByteString());
     }
-    if (batch.getCommandsCount() > 0) {
-      result =
-          new ProposerSessions(buffer)
-              .applyOnce(batch, position.index(), () -> evaluateBatch(batch, buffer, evaluations));
-    }
+
     List<Command> storingCommands =
         evaluations.stream()
             .filter(evaluation -> evaluation.outcome().storesObjects())
@@ -142,10 +144,8 @@ public final class ShardApplier implements LogApplier {
       }
     }
     store.commit(buffer, storingCommands, position);
-    appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, content.size()));
-    if (batch.hasExclusion()) {
-      exclusion = batch.getExclusion();
-    }
+    appliedBytes.addAndGet(entryBytes);
+    exclusion = lastExclusion;
     publishPosition(position);
     for (Evaluation evaluation : evaluations) {
       if (!evaluation.outcome().records().isEmpty()
@@ -155,7 +155,7 @@ public final class ShardApplier implements LogApplier {
             shardId, evaluation.command().getProjectId(), evaluation.outcome().records());
       }
     }
-    return result.toByteString();
+    return results;
   }
 
   void importSnapshot(InputStream snapshot) throws IOException {
@@ -190,6 +190,15 @@ public final class ShardApplier implements LogApplier {
       lock.unlock();
     }
     return condition.test(applied);
+  }
+
+  private BatchResult evaluateEntry(CommandBatch batch, long index, WriteBuffer buffer, List<Evaluation> evaluations) {
+    if (batch.hasExclusion()) {
+      new MutableTables(buffer, ShardView.SHARD_TABLES_ID).put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+    }
+    return batch.getCommandsCount() == 0
+        ? BatchResult.getDefaultInstance()
+        : new ProposerSessions(buffer).applyOnce(batch, index, () -> evaluateBatch(batch, buffer, evaluations));
   }
 
   private BatchResult evaluateBatch(

@@ -1,5 +1,7 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.CommittedEntry;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,8 +55,8 @@ class EntryApplierTest {
     }
 
     @Override
-    public ByteString apply(LogPosition position, ByteString content) {
-      return ByteString.EMPTY;
+    public List<ByteString> applyEntries(List<CommittedEntry> entries) {
+ return Collections.nCopies(entries.size(), ByteString.EMPTY);
     }
   }
 }
