@@ -1,11 +1,11 @@
 package dev.legate.cluster.admin;
 
-import dev.legate.cluster.proto.CommittedEntry;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
@@ -68,7 +68,13 @@ final class OfflineNode {
             .setExclusion(Exclusion.getDefaultInstance())
             .build()
             .toByteString();
-    applier.applyEntries(List.of(CommittedEntry.newBuilder().setTerm(last.term() + TERM_GAP).setIndex(last.index() + 1).setContent(content.concat(inclusion)).build()));
+    applier.applyEntries(
+        List.of(
+            CommittedEntry.newBuilder()
+                .setTerm(last.term() + TERM_GAP)
+                .setIndex(last.index() + 1)
+                .setContent(content.concat(inclusion))
+                .build()));
     store.openShard(shardId).flush();
   }
 

@@ -1,12 +1,12 @@
 package dev.legate.cluster.raft;
 
 import com.google.common.collect.Lists;
-import dev.legate.cluster.proto.CommittedEntry;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -55,16 +55,16 @@ final class EntryApplier {
   }
 
   private void prepareEntry(RaftEntry entry) throws IOException {
-      LogPosition position = RaftLog.getPosition(entry);
-      ByteString content = entry.getPayload().getContent();
-      // This release lacks the rules by which another member may have evaluated the entry.
-      if (position.index() <= inheritedIndex.getAsLong() && applier.hasEarlierFormat(content)) {
-        throw new SnapshotRequiredException("An earlier release has applied " + position, null);
-      }
-      if (entry.hasMembership()
-          && !Membership.decode(entry.getMembership()).equals(storedMembership)) {
-        membershipWriter.writeMembership(entry);
-        storedMembership = Membership.decode(entry.getMembership());
-      }
+    LogPosition position = RaftLog.getPosition(entry);
+    ByteString content = entry.getPayload().getContent();
+    // This release lacks the rules by which another member may have evaluated the entry.
+    if (position.index() <= inheritedIndex.getAsLong() && applier.hasEarlierFormat(content)) {
+      throw new SnapshotRequiredException("An earlier release has applied " + position, null);
+    }
+    if (entry.hasMembership()
+        && !Membership.decode(entry.getMembership()).equals(storedMembership)) {
+      membershipWriter.writeMembership(entry);
+      storedMembership = Membership.decode(entry.getMembership());
+    }
   }
 }

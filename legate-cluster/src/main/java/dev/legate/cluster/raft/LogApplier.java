@@ -1,11 +1,11 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.CommittedEntry;
-import java.util.List;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
+import java.util.List;
 
 /** The state machine of a {@link ConsensusGroup}. */
 public interface LogApplier {

@@ -225,10 +225,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
         appliedIndex <= position.index()
             ? List.of()
             : callOnPlatformThread(() -> runner.readCommitted(position.index() + 1, appliedIndex));
-    return Optional.of(
-        entries.stream()
-            .map(RaftLog::toCommittedEntry)
-            .toList());
+    return Optional.of(entries.stream().map(RaftLog::toCommittedEntry).toList());
   }
 
   @Override

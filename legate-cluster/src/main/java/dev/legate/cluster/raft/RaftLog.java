@@ -1,12 +1,12 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.CommittedEntry;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.core.Messages;
@@ -92,7 +92,11 @@ final class RaftLog {
   }
 
   static CommittedEntry toCommittedEntry(RaftEntry entry) {
-    return CommittedEntry.newBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex()).setContent(entry.getPayload().getContent()).build();
+    return CommittedEntry.newBuilder()
+        .setTerm(entry.getTerm())
+        .setIndex(entry.getIndex())
+        .setContent(entry.getPayload().getContent())
+        .build();
   }
 
   static ByteString encodeExclusion(Exclusion exclusion) {

@@ -2,11 +2,9 @@ package dev.legate.cluster.rpc;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
-import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
-import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;

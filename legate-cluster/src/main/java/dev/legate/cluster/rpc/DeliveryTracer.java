@@ -3,6 +3,7 @@ package dev.legate.cluster.rpc;
 import io.grpc.Attributes;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
+
 /** Notices when a call gets a transport stream. Until then, no byte of it has left this node. */
 final class DeliveryTracer extends ClientStreamTracer.Factory {
   private volatile boolean reachedTransport;

@@ -4,11 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Message;
 import dev.legate.cluster.tls.NodeIdentity;
-import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
-import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -64,7 +62,8 @@ public final class RpcChannel {
   public <Q extends Message, R extends Message> R call(
       RpcMethod<Q, R> method, Q request, Duration timeout) {
     skipBackoff();
-    return new UnaryCall<>(channel, method.descriptor(), timeout, peer.node()).exchangeMessages(request);
+    return new UnaryCall<>(channel, method.descriptor(), timeout, peer.node())
+        .exchangeMessages(request);
   }
 
   /** Starts a streaming call, which the caller must close. */

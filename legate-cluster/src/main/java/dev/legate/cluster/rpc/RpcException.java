@@ -1,7 +1,7 @@
 package dev.legate.cluster.rpc;
 
-import io.grpc.Status;
 import dev.legate.storage.scheduler.Outage;
+import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** A call failed, timed out or was cancelled. */

@@ -19,7 +19,6 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RpcServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
+
   /** Answers one request. */
   @FunctionalInterface
   public interface UnaryHandler<Q, R> {
@@ -82,15 +82,18 @@ public final class RpcServer implements AutoCloseable {
 
   public <Q extends Message, R extends Message> void registerStream(
       RpcMethod<Q, R> method, StreamHandler<Q, R> handler) {
-    addMethod(method, (caller, call) -> {
-      HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
-      ServerCall.Listener<Q> listener = stream.start();
-      Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
-      return listener;
-    });
+    addMethod(
+        method,
+        (caller, call) -> {
+          HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
+          ServerCall.Listener<Q> listener = stream.start();
+          Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
+          return listener;
+        });
   }
 
-  private <Q extends Message, R extends Message> void addMethod(RpcMethod<Q, R> method, CallStarter<Q, R> starter) {
+  private <Q extends Message, R extends Message> void addMethod(
+      RpcMethod<Q, R> method, CallStarter<Q, R> starter) {
     ServerMethodDefinition<Q, R> definition =
         ServerMethodDefinition.create(
             method.descriptor(), (call, headers) -> startCall(method, starter, call));
@@ -150,7 +153,8 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** The handler's thread starts with the request, so it never waits for the transport. */
-  private static <Q, R> ServerCall.Listener<Q> startUnaryCall(UnaryHandler<Q, R> handler, NodeIdentity caller, ServerCall<Q, R> call) {
+  private static <Q, R> ServerCall.Listener<Q> startUnaryCall(
+      UnaryHandler<Q, R> handler, NodeIdentity caller, ServerCall<Q, R> call) {
     HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
     call.request(2);
     return new ServerCall.Listener<>() {
@@ -163,8 +167,12 @@ public final class RpcServer implements AutoCloseable {
 
       @Override
       public void onHalfClose() {
-        StreamHandler<Q, R> respond = (_, _) -> stream.writeMessage(handler.handle(caller, requireNonNull(request, "request")));
-        Thread.ofVirtual().name(call.getMethodDescriptor().getFullMethodName()).start(() -> runHandler(respond, caller, stream));
+        StreamHandler<Q, R> respond =
+            (_, _) ->
+                stream.writeMessage(handler.handle(caller, requireNonNull(request, "request")));
+        Thread.ofVirtual()
+            .name(call.getMethodDescriptor().getFullMethodName())
+            .start(() -> runHandler(respond, caller, stream));
       }
     };
   }

@@ -11,7 +11,10 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-/** The client's end of a unary call. It wakes its caller once, and gRPC's deadline ends the wait. */
+
+/**
+ * The client's end of a unary call. It wakes its caller once, and gRPC's deadline ends the wait.
+ */
 final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
   private final ClientCall<Q, R> call;
   private final MethodDescriptor<Q, R> method;
@@ -25,7 +28,9 @@ final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
   UnaryCall(Channel channel, MethodDescriptor<Q, R> method, Duration timeout, String node) {
     this.method = method;
     this.node = node;
-    call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout).withStreamTracerFactory(tracer));
+    call =
+        channel.newCall(
+            method, CallOptions.DEFAULT.withDeadlineAfter(timeout).withStreamTracerFactory(tracer));
   }
 
   R exchangeMessages(Q request) {

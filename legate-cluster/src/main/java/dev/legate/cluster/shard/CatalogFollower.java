@@ -6,7 +6,6 @@ import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.topology.Placements;
-import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;

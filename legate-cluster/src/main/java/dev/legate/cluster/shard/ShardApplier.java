@@ -1,6 +1,5 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.cluster.proto.CommittedEntry;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,6 +8,7 @@ import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.BatchResult;
 import dev.legate.cluster.proto.CommandBatch;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.raft.LogApplier;
@@ -39,7 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies log entries to a shard's store, each batch in one atomic write. One thread applies at a time.
+ * Applies log entries to a shard's store, each batch in one atomic write. One thread applies at a
+ * time.
  */
 public final class ShardApplier implements LogApplier {
   /** Makes a file that a committed command names durable on this node. */
@@ -192,13 +193,16 @@ public final class ShardApplier implements LogApplier {
     return condition.test(applied);
   }
 
-  private BatchResult evaluateEntry(CommandBatch batch, long index, WriteBuffer buffer, List<Evaluation> evaluations) {
+  private BatchResult evaluateEntry(
+      CommandBatch batch, long index, WriteBuffer buffer, List<Evaluation> evaluations) {
     if (batch.hasExclusion()) {
-      new MutableTables(buffer, ShardView.SHARD_TABLES_ID).put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+      new MutableTables(buffer, ShardView.SHARD_TABLES_ID)
+          .put(EXCLUSION, Key.EMPTY, batch.getExclusion());
     }
     return batch.getCommandsCount() == 0
         ? BatchResult.getDefaultInstance()
-        : new ProposerSessions(buffer).applyOnce(batch, index, () -> evaluateBatch(batch, buffer, evaluations));
+        : new ProposerSessions(buffer)
+            .applyOnce(batch, index, () -> evaluateBatch(batch, buffer, evaluations));
   }
 
   private BatchResult evaluateBatch(

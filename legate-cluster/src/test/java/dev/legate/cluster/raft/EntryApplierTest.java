@@ -1,16 +1,16 @@
 package dev.legate.cluster.raft;
 
-import dev.legate.cluster.proto.CommittedEntry;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,7 @@ class EntryApplierTest {
 
     @Override
     public List<ByteString> applyEntries(List<CommittedEntry> entries) {
- return Collections.nCopies(entries.size(), ByteString.EMPTY);
+      return Collections.nCopies(entries.size(), ByteString.EMPTY);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers the decoded form of a table's recently used rows. A hit needs equal bytes, so the cache
  * cannot change a result and needs no invalidation. Rows are immutable, so it needs no lock either.
@@ -17,7 +18,8 @@ final class DecodedRows<V> {
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies the array or compares the records.
   private record Row<V>(byte[] encoded, V value) {}
 
-  private final List<@Nullable Row<V>> slots = new ArrayList<>(Collections.<@Nullable Row<V>>nCopies(SLOT_COUNT, null));
+  private final List<@Nullable Row<V>> slots =
+      new ArrayList<>(Collections.<@Nullable Row<V>>nCopies(SLOT_COUNT, null));
 
   V getValue(byte[] key, byte[] encoded, Function<byte[], V> decoder) {
     Row<V> cached = slots.get(computeIndex(key));

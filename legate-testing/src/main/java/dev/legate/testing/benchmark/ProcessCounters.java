@@ -11,14 +11,15 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The kernel's counters for a set of JVMs; see proc(5). */
+/** The allocation of a set of JVMs, and the kernel's counters for them; see proc(5). */
 public record ProcessCounters(Map<Counter, Double> values) {
   /** What is counted. */
   public enum Counter {
     CPU_MILLIS,
     COMPILER_MILLIS,
     CONTEXT_SWITCHES,
-    READ_AND_WRITE_CALLS
+    READ_AND_WRITE_CALLS,
+    ALLOCATED_BYTES
   }
 
   private static final Pattern SCHEDULER_STATISTICS = Pattern.compile("(\\d+) \\d+ (\\d+)");
@@ -26,9 +27,12 @@ public record ProcessCounters(Map<Counter, Double> values) {
 
   /** Updates {@code valuesByThread}, which keeps the counters of the threads that have exited. */
   public static ProcessCounters read(
-      List<ProcessHandle> processes, Map<Path, Map<Counter, Double>> valuesByThread)
+      List<ProcessHandle> processes,
+      double allocatedBytes,
+      Map<Path, Map<Counter, Double>> valuesByThread)
       throws IOException {
     Map<Counter, Double> values = new EnumMap<>(Counter.class);
+    values.put(Counter.ALLOCATED_BYTES, allocatedBytes);
     values.put(Counter.CPU_MILLIS, (double) ProcessUsage.read(processes).cpuTime().toMillis());
     for (ProcessHandle process : processes) {
       Path directory = Path.of("/proc", Long.toString(process.pid()));
@@ -65,12 +69,13 @@ public record ProcessCounters(Map<Counter, Double> values) {
 
   @Override
   public String toString() {
-    return "cpu=%.2f ms compiler=%.2f ms switches=%.0f reads+writes=%.0f"
+    return "cpu=%.2f ms compiler=%.2f ms switches=%.0f reads+writes=%.0f allocated=%.0f KB"
         .formatted(
             getSteadyCpuMillis(),
             get(Counter.COMPILER_MILLIS),
             get(Counter.CONTEXT_SWITCHES),
-            get(Counter.READ_AND_WRITE_CALLS));
+            get(Counter.READ_AND_WRITE_CALLS),
+            get(Counter.ALLOCATED_BYTES) / 1000);
   }
 
   private static void readThreadCounters(

@@ -134,12 +134,20 @@ public sealed class ClusterClient permits TestCluster {
   }
 
   public double sumMetric(TestNode node, String name) {
+    return sumSamples(
+        node, sample -> sample.startsWith(name + "{") || sample.startsWith(name + " "));
+  }
+
+  /**
+   * Adds the values of the lines of one response of {@code /metrics} that {@code filter} accepts.
+   */
+  public double sumSamples(TestNode node, Predicate<String> filter) {
     return node.api(admin)
         .send("GET", "/metrics", null)
         .requireSuccess()
         .body()
         .lines()
-        .filter(line -> line.startsWith(name + "{") || line.startsWith(name + " "))
+        .filter(filter)
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
   }

@@ -8,6 +8,7 @@ import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.server.ServerKind;
 import dev.legate.testing.benchmark.server.ServerOptions;
 import dev.legate.testing.benchmark.workload.Dataset;
+import dev.legate.testing.cluster.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,20 @@ public final class ComparisonBenchmark implements Callable<Integer> {
     ProcessCounters readCounters() throws IOException {
       List<ProcessHandle> processes = new ArrayList<>(server.listProcesses());
       processes.addAll(server.listProcesses(server.cluster().primary()));
-      return ProcessCounters.read(processes, countersByThread);
+      double allocatedBytes =
+          server.cluster().nodes().stream().mapToDouble(this::readAllocatedBytes).sum();
+      return ProcessCounters.read(processes, allocatedBytes, countersByThread);
+    }
+
+    /** The counter advances only at a collection, by what that found in the young generation. */
+    private double readAllocatedBytes(TestNode node) {
+      return server
+          .cluster()
+          .sumSamples(
+              node,
+              line ->
+                  line.startsWith("jvm_gc_memory_allocated_bytes_total")
+                      || (line.startsWith("jvm_memory_used_bytes") && line.contains("Eden")));
     }
   }
 
