@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import com.google.common.collect.Sets;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Scopes;
@@ -60,7 +61,9 @@ public final class ReadSets {
           new CommandContext(tables, site, /* shardId= */ 0, command, ChangeAppliers::apply));
     } catch (RefusedException e) {
       if (e.getCode() == Code.NOT_OWNER && site.equals(view.site())) {
-        return traceAtSite(view, e.getRefusal().getOwner(), command);
+        // The backlog may yet make this site the owner, so its own reads count too.
+        return traceAtSite(view, e.getRefusal().getOwner(), command)
+            .flatMap(reads -> tables.tracker().getReads().map(own -> Sets.union(reads, own)));
       }
     } catch (InvariantViolationException e) {
       // The owner's next review number is unknown here if its records arrived early. The reads so

@@ -47,6 +47,8 @@ public final class RequestTable {
     }
     if (!command.getAttemptId().isEmpty()) {
       view.requireNotCanceled(command.getAttemptId());
+      // The sender resends an attempt whose reply it lost, which this site may have relayed.
+      refuseIfPresent(view.findUnanswered(command));
       return Optional.empty();
     }
     if (command.hasPushPart()) {

@@ -33,6 +33,7 @@ public final class RequestView {
   /** Returns whether the request of {@code command} can arrive at this site more than once. */
   public static boolean isRepeatable(CommandOrBuilder command) {
     return !command.getAttemptId().isEmpty()
+        || command.hasForwarding()
         || command.hasPushPart()
         || RepeatableIds.isRepeatable(command.getRequestId());
   }

@@ -1,5 +1,11 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.review.MergeQueueView;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.ReplaceQueueEntry;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -137,7 +143,7 @@ final class Workload {
     Review review = reviews.isEmpty() ? Review.getDefaultInstance() : choose(reviews);
     Comment comment = comments.isEmpty() ? Comment.getDefaultInstance() : choose(comments);
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(12)) {
       case 0 -> command.setEdit(ReviewEdit.newBuilder().setClosed(random.nextBoolean()));
       case 1 -> command.setPublish(PublishComments.newBuilder().setVerdict(Verdict.APPROVE));
       case 2 ->
@@ -158,6 +164,8 @@ final class Workload {
           command.setMerge(
               Commands.createMerge(view, review, createObjectId())
                   .setDeleteSourceBranch(random.nextBoolean()));
+      case 7, 8 -> addQueueStep(view, command);
+      case 9 -> command.setPurgeRevision(Revision.newBuilder().setNumber(1).setHeadId(createObjectId()));
       default ->
           command.setPublish(
               PublishComments.newBuilder()
@@ -170,6 +178,25 @@ final class Workload {
                                   .setStartLine(1)
                                   .setLine(1))));
     };
+  }
+
+  /** Requests a merge when ready, queues a request, or rebuilds or removes a queue entry. */
+  private ReviewCommand.Builder addQueueStep(ProjectView view, ReviewCommand.Builder command) {
+    ReviewView reviews = new ReviewView(view);
+    List<MergeQueueEntry> entries = new MergeQueueView(reviews).listEntries();
+    if (!entries.isEmpty()) {
+      MergeQueueEntry entry = choose(entries);
+      ReplaceQueueEntry.Builder replacement = ReplaceQueueEntry.newBuilder().setExpected(entry);
+      if (random.nextInt(3) > 0) {
+        replacement.setNext(entry.toBuilder().setBaseId(createObjectId()).setCommitId(createObjectId()));
+      }
+      return command.setNumber(entry.getNumber()).setReplaceQueueEntry(replacement);
+    }
+    List<Integer> numbers = reviews.listLocalAutoMergeNumbers();
+    if (numbers.isEmpty()) {
+      return command.setEnableAutoMerge(MergeOptions.getDefaultInstance());
+    }
+    return command.setNumber(choose(numbers)).setEnqueue(WriteStamp.newBuilder().setSite(view.site()));
   }
 
   private Command.Builder createPushOfTwoRefs(ProjectView view) {
