@@ -73,6 +73,37 @@ the remainder. It is off by default because the requested name does not exist af
 A prefix has the row `PAY-*`, not `PAY-`, because a stored branch may be named `PAY-`. Its row would have
 changed the owner of other names, and records in an outbox would have failed verification.
 
+## How much any policy can reach
+
+A second offline replay tried more policies, with eight assignments of authors. Six repositories were new to it:
+alphagov/publishing-api, DataDog/dd-trace-rb, artsy/metaphysics, guardian/grid, dependabot/dependabot-core and
+DFE-Digital/register-trainee-teachers.
+
+| Policy | The ten | The six new ones | Prefix rows, in the ten |
+|---|---|---|---|
+| The present one | 75.0% | 86.2% | 28 |
+| The last 8, 32 or 64 creations instead of 16 | 73.0 to 74.3% | 85.3 to 86.3% | 28 |
+| After two creations | 74.8% | 85.9% | 48 |
+| After one creation | 76.3% | 87.1% | 219 |
+| After one creation, if the other site owns the prefix | 76.6% | 86.8% | 75 |
+| Four words and four levels, after one creation | 75.4% | 86.8% | 790 |
+| Logistic regression on character n-grams of the whole name | 76.4% | 88.1% | Not expressible |
+| Each prefix of the history at its best site, knowing the test names | 85.3% | 93.2% | 790 |
+
+No policy gains two points, so we kept the one with the fewest handoffs. In the ten repositories, even knowledge of the test names
+stays below 90%: the sites use the same prefixes. Only the redirect closes the gap.
+
+The same benchmark on a cluster, one run each on a busy host:
+
+| Accepted in shared projects | Replica | Primary | With the redirect |
+|---|---|---|---|
+| The ten (212 and 267 names) | 73% | 70% | 478 of 479 |
+| The six (174 and 126 names) | 96% | 64% | 300 of 300 |
+
+The first row differs from the earlier 86% and 64% with the same policy, almost wholly in directories. The likely cause is that the replay
+outruns the background grants. The data has one name that no site can create, `mbg/deps/glob/14.0.6`, because the replay never
+deletes `mbg/deps/glob`. With all authors at the replica, all 300 names of the six were accepted.
+
 ## Projects without a history
 
 | Option | Cost | Result |

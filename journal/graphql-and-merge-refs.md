@@ -25,9 +25,11 @@ nodes compute the same ID, and it is stored once. The cost is that wildcards and
 GitHub requires the head to contain the target's tip. After a squash or a merge commit, that would send every later review of a
 stack through CI again for the same files. Legate requires the merge result to have the head's tree.
 
-## The merge queue updates the review itself
+## The merge queue
 
-GitHub's queue tests temporary branches, several at once, and CI must be set up for them. Here such branches would belong to the
-target's owner, with their own statuses, cleanup and recovery. Legate instead adds a revision to the first waiting review, which
-CI already builds, and lets `strict` decide the merge. The queue has no stored state: its order is that of the requests' stamps.
-The cost is throughput, which is one merge for each CI run.
+The first queue added a revision to the first waiting review and let `strict` decide the merge. It had no stored state, but merged one review
+for each CI run, pushed to the authors' branches, and depended on each site deriving the same order. Commit 69250f57 replaced it.
+
+The primary now stores the entries and builds each on its predecessor, under GitHub's branch names, which CI systems already know.
+The requesting site still asks for the merge. Merging at the primary alone would save a round trip, but would bypass that site's queued
+votes, its local suspensions, and its right to cancel during a cut.

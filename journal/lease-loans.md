@@ -33,3 +33,21 @@ failed within two operations (grant, release), and the random schedules within t
   only the row's timestamp, a replica with a slow clock would lose each loan before its merge ran.
 - The reconciler has no durable index. A new shard leader reads each of its projects once, which also
   repairs the pinned scopes that earlier releases left behind.
+
+## Refused atomic pushes
+
+The history checker found that a refused atomic push kept its loans for three seconds, until the reconciler returned them, and that a
+never-created name kept its row. Both new checks in `LeaseLedger` failed on that code, the model search within two operations.
+
+| Option | Result |
+|---|---|
+| Evaluate the push as the owner of all refs before borrowing | Chosen. Only a race with the owner still leads to a refusal after a loan. |
+| Return loans before the answer, or answer "outcome unknown" | Chosen. It adds a round trip to a push that borrows. |
+| Keep the unused row, and move it with its enclosing scope | The table and the reconciler's work would only grow. Not built. |
+| Delete the row at a site that also owns the enclosing scope | Chosen. The deletion changes no owner, unlike a release that deletes its row. |
+| Lend the tag to the replica instead of the branch to the primary | Helps neither protected branches nor two sites' branches. Some owner must be in doubt for a round trip. Not built. |
+
+Deleting rows broke two assumptions. A call could overtake the handoff that deletes a row, in 7 of 5,000 seeds, so reading a temporary row
+now reads its enclosing scope. And the check for delegations took rows for permanent, so a command now carries the count of deleted rows.
+
+One refactoring dropped a read from the record that ends a review's loan. A handoff of the branch then overtook that record, in 1 of 3,000 seeds.

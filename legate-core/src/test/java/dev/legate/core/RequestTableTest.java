@@ -21,6 +21,8 @@ import dev.legate.core.request.RepeatableIds;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestTableTest extends TwoSiteFixture {
   private static final String KEY = RepeatableIds.deriveId("key");
@@ -36,6 +38,16 @@ class RequestTableTest extends TwoSiteFixture {
     frankfurt.expectRefusal(forward("first"), Code.ATTEMPT_CANCELED);
     frankfurt.expectRefusal(buildBegin(forward("first"), "relayed"), Code.ATTEMPT_CANCELED);
     frankfurt.accept(forward("second"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", ""})
+  void blocksResentForwardWhileItsRelayIsUnanswered(String attemptId) {
+    Command.Builder resent = forward(attemptId).setRequestId("unrepeatable");
+    resent.getForwardingBuilder().setSite(bangalore.name);
+    frankfurt.accept(buildBegin(resent.clone(), "relayed"));
+
+    frankfurt.expectRefusal(resent, Code.ATTEMPT_UNANSWERED);
   }
 
   @Test

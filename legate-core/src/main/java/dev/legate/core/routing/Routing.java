@@ -256,7 +256,8 @@ public final class Routing {
       return new Unknown(reply.getRefusal().getMessage());
     }
     // At the user's site, the commit that applies the record also ends the attempt.
-    boolean isEnded = reply.getSequence() > 0 && command.getAttemptId().isEmpty() && !command.hasForwarding();
+    boolean isEnded =
+        reply.getSequence() > 0 && command.getAttemptId().isEmpty() && !command.hasForwarding();
     return attempt.getId().isEmpty() || isEnded
         ? onReply.apply(reply)
         : endAttempt(attempt.getId(), _ -> onReply.apply(reply));

@@ -1,11 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.review.MergeQueueView;
-import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.proto.MergeOptions;
-import dev.legate.core.proto.ReplaceQueueEntry;
-import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -14,14 +8,20 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.ReplaceQueueEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,7 +165,8 @@ final class Workload {
               Commands.createMerge(view, review, createObjectId())
                   .setDeleteSourceBranch(random.nextBoolean()));
       case 7, 8 -> addQueueStep(view, command);
-      case 9 -> command.setPurgeRevision(Revision.newBuilder().setNumber(1).setHeadId(createObjectId()));
+      case 9 ->
+          command.setPurgeRevision(Revision.newBuilder().setNumber(1).setHeadId(createObjectId()));
       default ->
           command.setPublish(
               PublishComments.newBuilder()
@@ -188,7 +189,8 @@ final class Workload {
       MergeQueueEntry entry = choose(entries);
       ReplaceQueueEntry.Builder replacement = ReplaceQueueEntry.newBuilder().setExpected(entry);
       if (random.nextInt(3) > 0) {
-        replacement.setNext(entry.toBuilder().setBaseId(createObjectId()).setCommitId(createObjectId()));
+        replacement.setNext(
+            entry.toBuilder().setBaseId(createObjectId()).setCommitId(createObjectId()));
       }
       return command.setNumber(entry.getNumber()).setReplaceQueueEntry(replacement);
     }
@@ -196,7 +198,9 @@ final class Workload {
     if (numbers.isEmpty()) {
       return command.setEnableAutoMerge(MergeOptions.getDefaultInstance());
     }
-    return command.setNumber(choose(numbers)).setEnqueue(WriteStamp.newBuilder().setSite(view.site()));
+    return command
+        .setNumber(choose(numbers))
+        .setEnqueue(WriteStamp.newBuilder().setSite(view.site()));
   }
 
   private Command.Builder createPushOfTwoRefs(ProjectView view) {

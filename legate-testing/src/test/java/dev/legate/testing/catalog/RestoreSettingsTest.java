@@ -1,6 +1,7 @@
 package dev.legate.testing.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -20,8 +21,8 @@ class RestoreSettingsTest {
   private static final String REF = "refs/heads/main";
 
   @Test
-  void eachSiteRecoversHooksSuspensionsAndRedirectsThatChangedAfterItsBackup(
-      @TempDir Path directory) throws IOException {
+  void eachSiteRecoversTheSettingsThatChangedAfterItsBackup(@TempDir Path directory)
+      throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       for (TestSite site : cluster.sites()) {
         try (WebhookReceiver receiver = new WebhookReceiver()) {
@@ -41,6 +42,11 @@ class RestoreSettingsTest {
     StockGit git = StockGit.init(directory.resolve("work"), site.remoteUrl(admin, project));
     pushCommit(git, "before the hook");
     JsonNode deleted = api.post(hooks, Map.of("config", Map.of("url", receiver.getUrl() + "old")));
+    TestProject leaking = cluster.createProject(admin);
+    StockGit leaker = StockGit.init(directory.resolve("leak"), site.remoteUrl(admin, leaking));
+    pushCommit(leaker, "public");
+    leaker.commitFile("file", "secret", "Leak");
+    leaker.run("push", "origin", "HEAD:refs/for/main");
     Path backup = directory.resolve("backup.zip");
     site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
 
@@ -50,6 +56,10 @@ class RestoreSettingsTest {
         api.post(hooks, Map.of("config", Map.of("url", receiver.getUrl(), "secret", "secret")));
     String firstId = pushCommit(git, "after the hook");
     site.runCli(admin, "user", "suspend", "--local", suspended.login()).requireSuccess();
+    leaker.commitFile("other", "text", "Build on the leak");
+    leaker.run("push", "origin", "HEAD:refs/for/main");
+    api.put(leaking.legateApiPath("/purges/" + leaker.resolveRevision("HEAD:file")), Map.of());
+    awaitPurge(api, leaking);
     String foreignBranch = site.equals(cluster.primary()) ? "bangalore/topic" : "frankfurt/topic";
     cluster.cutLinkAndAwaitDetection();
     git.run("push", "-o", "redirect", "origin", "HEAD:refs/heads/" + foreignBranch);
@@ -67,10 +77,24 @@ class RestoreSettingsTest {
     git.run("push", "origin", "HEAD:refs/heads/" + foreignBranch);
     assertThat(git.listRemoteRefs("origin"))
         .containsEntry("refs/heads/" + site.name() + "/" + foreignBranch, secondId);
+    awaitPurge(api, leaking);
+    leaker.run("fetch", "origin", "refs/changes/*:refs/changes/*");
+    assertThat(leaker.run("log", "--glob=refs/changes").stdout())
+        .contains("purged")
+        .doesNotContain("Leak");
     for (TestSite other : cluster.sites()) {
       assertThat(other.api(suspended).send("GET", "/api/v3/user", null).status())
           .isEqualTo(other.equals(site) ? 401 : 200);
     }
+  }
+
+  private static void awaitPurge(RestClient api, TestProject project) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(api.get(project.legateApiPath("/purges")).at("/0/sites"))
+                .map(JsonNode::asText)
+                .containsExactly("removed", "removed"));
   }
 
   @CanIgnoreReturnValue
