@@ -18,6 +18,7 @@
     <nav class="segmented" aria-label="Kind of ref">
       <a href="${Urls.addParameter(page.projectUrl() + "/branches", "q", page.getParameter("q"))}" aria-current="${formatCurrent(!tags)}">Branches</a>
       <a href="${Urls.addParameter(page.projectUrl() + "/tags", "q", page.getParameter("q"))}" aria-current="${formatCurrent(tags)}">Tags</a>
+      <a href="${page.projectUrl()}/releases">Releases</a>
     </nav>
     <form><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Filter by name" placeholder="Filter by name"></form>
   </div>

@@ -38,6 +38,7 @@ public final class ChangeAppliers {
                   ProjectView.LFS_OBJECTS,
                   Key.of(change.getLfsObject().getSha256()),
                   change.getLfsObject());
+      case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());
       case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
       case KIND_NOT_SET ->

@@ -43,6 +43,9 @@ final class CommandHandlers {
       case UNPROTECT_PATTERN ->
           Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
       case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));
+      case LOCK_LFS_PATH -> LfsLocks.lockPath(requireOpen(context), command.getLockLfsPath());
+      case RELEASE_LFS_LOCK_ID ->
+          LfsLocks.releaseLock(requireOpen(context), command.getReleaseLfsLockId());
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
       case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());

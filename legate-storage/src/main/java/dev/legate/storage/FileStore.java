@@ -3,6 +3,7 @@ package dev.legate.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,6 +14,7 @@ import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -160,6 +162,22 @@ public final class FileStore {
       return true;
     } finally {
       keepForResumption(file, working);
+    }
+  }
+
+  /** Durably stores {@code size} bytes of {@code content} as an LFS object. */
+  public StoredFile storeLfsObject(InputStream content, long size) throws IOException {
+    Path working = source.disk().newTemporaryPath();
+    try {
+      var hashed = new HashingInputStream(Hashing.sha256(), content);
+      if (!append(working, 0, hashed, size)) {
+        throw new EOFException("The content is shorter than size=" + size);
+      }
+      StoredFile file = describeLfsObject(hashed.hash().toString(), size);
+      source.disk().publish(working, getPath(file));
+      return file;
+    } finally {
+      Files.deleteIfExists(working);
     }
   }
 

@@ -38,6 +38,17 @@ public final class Releases {
         .flatMap(this::findRelease);
   }
 
+  /** Only writers see drafts. */
+  public static boolean isVisible(Release release, boolean isWriter) {
+    return !release.getDeleted() && (isWriter || !release.getDraft());
+  }
+
+  /** Returns the newest release that is neither a draft nor a prerelease. */
+  public Optional<Release> findLatest() {
+    return listReleases(release -> !release.getDraft() && !release.getPrerelease(), 0, 1).stream()
+        .findFirst();
+  }
+
   /** Returns up to {@code limit} releases that match {@code filter}, newest first. */
   public List<Release> listReleases(Predicate<Release> filter, int offset, int limit) {
     List<Release> releases = new ArrayList<>();

@@ -52,7 +52,7 @@ final class ReviewChanges {
   }
 
   void apply(ReviewChange change) {
-    boolean belongsToReview = !change.hasStatus() && !change.hasRelease();
+    boolean belongsToReview = !change.hasStatus() && !change.hasRelease() && !change.hasAsset();
     checkInvariant(
         change.hasUpdate()
             || !belongsToReview
@@ -76,6 +76,7 @@ final class ReviewChanges {
               Attention::getStamp);
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
+      case ASSET -> ReleaseAssets.applyAsset(tables, change.getAsset());
       case AUTO_MERGE -> applyAutoMerge(change.getAutoMerge());
       case PURGED_REVISION -> {
         context.checkFromOwner(Reviews.getScope(view.getReview(number)));

@@ -35,7 +35,7 @@ final class ReviewRescue {
     switch (change.getKindCase()) {
       case UPDATE -> rescueReview(change.getUpdate().getReview());
       case COMMENT -> rescueComment(change.getComment());
-      case RESOLUTION, RELEASE ->
+      case RESOLUTION, RELEASE, ASSET ->
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
       case ATTENTION,
           STATUS,

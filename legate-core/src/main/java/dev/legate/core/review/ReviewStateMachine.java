@@ -44,6 +44,7 @@ public final class ReviewStateMachine {
       case SET_ATTENTION -> setAttention(context, review.get(), command.getSetAttention());
       case ADD_STATUS -> addStatus(context, command.getAddStatus());
       case PUT_RELEASE -> Releases.putRelease(context, command.getPutRelease());
+      case PUT_ASSET -> ReleaseAssets.putAsset(context, command.getPutAsset());
       case ADVANCE_HEAD -> advanceHead(context, review.get(), command.getAdvanceHead());
       case MERGE -> MergeHandler.commitMerge(context, review.get(), command.getMerge());
       case ENABLE_AUTO_MERGE ->

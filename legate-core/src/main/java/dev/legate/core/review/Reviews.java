@@ -103,7 +103,7 @@ public final class Reviews {
     }
   }
 
-  static ReviewUser toUser(Actor actor) {
+  public static ReviewUser toUser(Actor actor) {
     return ReviewUser.newBuilder().setId(actor.getUserId()).setLogin(actor.getLogin()).build();
   }
 

@@ -16,6 +16,7 @@ import static dev.legate.core.review.ReviewCommands.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.CommandCosts;
+import dev.legate.core.LfsLocks;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
@@ -27,6 +28,7 @@ import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
@@ -202,7 +204,19 @@ class CommandCostTest extends TwoSiteFixture {
     private void measureSiteCommands() {
       measure(command -> command.setProtectDefaultBranch("other0"));
       measure(command -> command.setUnprotectPattern("other0"));
-      measure(command -> command.setAddLfsObjects(true));
+      measure(command ->
+          command
+              .setAddLfsObjects(true)
+              .getObjectsBuilder()
+              .addFilesBuilder()
+              .setKind(StoredFile.Kind.LFS)
+              .setSha256("a".repeat(64)));
+      measureOnReview(
+          command -> command.getPutAssetBuilder().setName("a").setSha256("a".repeat(64)));
+      measure(command -> command.setLockLfsPath("a"));
+      measure(command ->
+          command.setReleaseLfsLockId(
+              new LfsLocks(frankfurt.view()).findByPath("a").orElseThrow().getId()));
       measure(command -> command.getGrantLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
       measure(command -> command.getRecallScopesBuilder().addScopes(SCOPE));
       measure(command -> command.getPlaceScopesBuilder().addScopes(SCOPE));

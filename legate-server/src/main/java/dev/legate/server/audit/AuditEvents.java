@@ -60,6 +60,11 @@ final class AuditEvents {
       case SITE -> Stream.of(describeSite(change.getSite()));
       case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
       case SETTING -> Stream.of(describeSetting(change.getSetting()));
+      case LFS_LOCK ->
+          Stream.of(
+              createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")
+                  .put("path", change.getLfsLock().getPath())
+                  .put("owner", change.getLfsLock().getOwner().getLogin()));
       case REVIEW -> describeReview(change.getReview());
       // An early record is listed when its own stream delivers it.
       case NUMBERS, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
@@ -129,6 +134,13 @@ final class AuditEvents {
               .put("context", status.getContext())
               .put("state", formatEnum(status.getState())));
     }
+    if (change.hasAsset()) {
+      return Stream.of(
+          createEvent(
+                  change.getAsset().getDeleted() ? "release.asset_delete" : "release.asset_update")
+              .put("name", change.getAsset().getName())
+              .put("sha256", change.getAsset().getSha256()));
+    }
     if (change.hasRelease()) {
       return Stream.of(
           createEvent(change.getRelease().getDeleted() ? "release.delete" : "release.update")
@@ -190,7 +202,10 @@ final class AuditEvents {
               .putPOJO("scopes", List.copyOf(change.getToken().getScopesList()));
       case SSH_KEY ->
           event
-              .put("user", getName(change.getSshKey().getUserId()))
+              .put(
+                  change.getSshKey().getDeployKey() ? "project" : "user",
+                  getName(change.getSshKey().getUserId()))
+              .put("id", change.getSshKey().getId())
               .put("fingerprint", change.getSshKey().getFingerprint());
       case TEAM ->
           event

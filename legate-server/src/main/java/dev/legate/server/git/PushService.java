@@ -132,7 +132,9 @@ public final class PushService {
       repeatable.get().settleReport(canCommit);
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
-    federation.noteUserActivity(access.projectId(), access.principal().login());
+    if (!access.principal().isDeployKey()) {
+      federation.noteUserActivity(access.projectId(), access.principal().login());
+    }
     report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));
     report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
     report.writeTo(output);

@@ -18,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevWalk;
 
 /** A project, with its branches and labels. */
 record RepositoryNodes(QueryContext context, ProjectAccess access) {
@@ -56,6 +59,9 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
         .compute("isEmpty", _ -> findBranch(project.getDefaultBranch()).isEmpty())
         .compute("defaultBranchRef", _ -> findBranch(project.getDefaultBranch()))
         .compute("assignableUsers", this::listCollaborators)
+        .compute("ref", this::resolveRef)
+        .compute("release", new ReleaseNodes(context, access)::findRelease)
+        .compute("releases", new ReleaseNodes(context, access)::listReleases)
         .compute("label", arguments -> renderLabel(arguments.getString("name")))
         .compute(
             "labels",
@@ -90,26 +96,41 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
   }
 
   Optional<GraphObject> findBranch(String name) {
+    return findRef(RefNames.BRANCH_PREFIX + name);
+  }
+
+  private Optional<GraphObject> resolveRef(Arguments arguments) {
+    String name = arguments.getString("qualifiedName");
+    return findRef(name).or(() -> findBranch(name)).or(() -> findRef(RefNames.TAG_PREFIX + name));
+  }
+
+  private Optional<GraphObject> findRef(String name) {
     return context.readProject(
         access,
-        snapshot ->
-            snapshot
-                .findBranchTip(name)
-                .map(tip ->
-                    new GraphObject()
-                        .put("name", name)
-                        .compute(
-                            "compare",
-                            arguments ->
-                                new CommitNodes(context, access)
-                                    .compareWithBranch(tip, arguments.getString("headRef")))
-                        .put("target", new CommitNodes(context, access).renderCommit(tip.name()))
-                        .put(
-                            "branchProtectionRule",
-                            renderProtection(
-                                snapshot
-                                    .project()
-                                    .listProtectionRules(RefNames.BRANCH_PREFIX + name)))));
+        snapshot -> {
+          String objectId = snapshot.project().refs().getObjectId(name);
+          if (objectId.isEmpty()) {
+            return Optional.empty();
+          }
+          try (RevWalk walk = new RevWalk(snapshot.reader())) {
+            ObjectId tip = walk.peel(walk.parseAny(ObjectId.fromString(objectId))).copy();
+            return Optional.of(renderRef(name, tip, snapshot.project().listProtectionRules(name)));
+          }
+        });
+  }
+
+  private GraphObject renderRef(String name, ObjectId tip, List<ProtectionRule> rules) {
+    CommitNodes commits = new CommitNodes(context, access);
+    Optional<GraphObject> target = commits.findCommit(tip.name());
+    return new GraphObject()
+        .put("id", GitHubJson.formatNodeId("Ref", name))
+        .put("name", Repository.shortenRefName(name))
+        .put("target", target)
+        .compute(
+            "compare",
+            arguments ->
+                target.map(_ -> commits.compareWithBranch(tip, arguments.getString("headRef"))))
+        .put("branchProtectionRule", renderProtection(rules));
   }
 
   private static Optional<GraphObject> renderProtection(List<ProtectionRule> rules) {

@@ -44,6 +44,11 @@ public final class Routes {
     return new Routes(routes, Route.Client.GIT, credentialScheme, errorRenderer);
   }
 
+  /** Returns a view of this table for REST routes that stream their bodies, as Git's do. */
+  public Routes forUploads() {
+    return forGit(Routes::renderJsonError);
+  }
+
   /** Returns a view of this table whose routes also accept {@code scheme}. */
   public Routes withCredentialScheme(CredentialScheme scheme) {
     return new Routes(routes, client, scheme, errorRenderer);

@@ -12,6 +12,7 @@ import java.time.Clock;
 public final class LfsModule {
   private final LfsService service;
   private final LfsTickets tickets;
+  private final LockRoutes lockRoutes;
 
   public LfsModule(
       NodeStore store,
@@ -21,7 +22,12 @@ public final class LfsModule {
       MeterRegistry meters,
       Clock clock) {
     service = new LfsService(cluster, federation, store, store.config().maxPackBytes(), meters);
+    lockRoutes = new LockRoutes(cluster, federation);
     tickets = new LfsTickets(catalog.catalog(), catalog.authenticator(), clock);
+  }
+
+  public LfsService service() {
+    return service;
   }
 
   public LfsTickets tickets() {
@@ -29,6 +35,9 @@ public final class LfsModule {
   }
 
   public void registerRoutes(Routes routes) {
-    new LfsRoutes(service, tickets).register(routes);
+    Routes lfsRoutes =
+        routes.forGit(LfsRoutes::renderError).withCredentialScheme(tickets::authenticate);
+    new LfsRoutes(service).register(lfsRoutes);
+    lockRoutes.register(lfsRoutes);
   }
 }

@@ -2,7 +2,6 @@ package dev.legate.server.lfs;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Permission;
@@ -11,9 +10,7 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
-import dev.legate.server.http.RouteHandler;
 import dev.legate.server.http.Routes;
-import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints that {@code git-lfs} derives from a remote's URL. */
 final class LfsRoutes {
-  private static final String ENDPOINT = "/{owner}/{repo}.git/info/lfs";
+  static final String ENDPOINT = "/{owner}/{repo}.git/info/lfs";
   private static final String MEDIA_TYPE = "application/vnd.git-lfs+json";
   private static final int MAX_BATCH_SIZE = 1000;
 
@@ -34,34 +31,24 @@ final class LfsRoutes {
       @Nullable String hashAlgo) {}
 
   private final LfsService service;
-  private final LfsTickets tickets;
 
-  LfsRoutes(LfsService service, LfsTickets tickets) {
+  LfsRoutes(LfsService service) {
     this.service = service;
-    this.tickets = tickets;
   }
 
   static String formatEndpoint(String baseUrl, ProjectAccess access) {
     return baseUrl + "/" + access.fullName() + ".git/info/lfs";
   }
 
-  void register(Routes allRoutes) {
-    Routes routes =
-        allRoutes.forGit(LfsRoutes::renderError).withCredentialScheme(tickets::authenticate);
+  void register(Routes routes) {
     routes.post(
         ENDPOINT + "/objects/batch", AccessRule.project(Permission.READ), this::answerBatch);
-    routes.get(ENDPOINT + "/objects/{oid}", AccessRule.project(Permission.READ), this::download);
+    routes.get(
+        ENDPOINT + "/objects/{oid}",
+        AccessRule.project(Permission.READ),
+        request -> service.sendObject(request, request.pathParam("oid")));
     routes.put(
         ENDPOINT + "/objects/{oid}/{size}", AccessRule.project(Permission.WRITE), this::upload);
-    // After a 501, git-lfs stops asking before every push.
-    RouteHandler refuseLocking =
-        _ -> {
-          throw new HttpError(501, "not_implemented", "Legate does not support LFS file locking");
-        };
-    routes.get(ENDPOINT + "/locks", AccessRule.projectMetadata(Permission.READ), refuseLocking);
-    routes.post(ENDPOINT + "/locks", AccessRule.projectMetadata(Permission.READ), refuseLocking);
-    routes.post(
-        ENDPOINT + "/locks/verify", AccessRule.projectMetadata(Permission.READ), refuseLocking);
   }
 
   private void answerBatch(RequestContext request) {
@@ -99,9 +86,7 @@ final class LfsRoutes {
   }
 
   private void upload(RequestContext request) throws IOException {
-    // The file passes through a window from a proxying node, and through those to the other copies.
-    request.task().newReservation().add(3L * RpcChannel.SAME_SITE_WINDOW_BYTES);
-    request.task().beginWrite();
+    LfsService.beginUpload(request.task());
     try {
       service.upload(
           request.access(),
@@ -115,16 +100,6 @@ final class LfsRoutes {
         throw HttpError.badRequest(e.getRefusal().getMessage());
       }
       throw e;
-    }
-  }
-
-  private void download(RequestContext request) throws IOException {
-    try (LfsService.Content content =
-        service.download(request.access(), request.pathParam("oid"))) {
-      HttpServletResponse response = request.http().res();
-      response.setContentType("application/octet-stream");
-      response.setContentLengthLong(content.size());
-      content.stream().transferTo(request.openBinaryResponse());
     }
   }
 
@@ -170,14 +145,14 @@ final class LfsRoutes {
     object.putObject("error").put("code", code).put("message", message);
   }
 
-  private static void renderError(RequestContext request, HttpError error) {
+  static void renderError(RequestContext request, HttpError error) {
     respond(
         request,
         error.status(),
         Json.object().put("message", error.getMessage()).put("request_id", request.traceId()));
   }
 
-  private static void respond(RequestContext request, int status, ObjectNode body) {
+  static void respond(RequestContext request, int status, ObjectNode body) {
     request.respond(status, body);
     request.http().contentType(MEDIA_TYPE);
   }

@@ -1,7 +1,10 @@
 package dev.legate.server.lfs;
 
+import com.google.common.net.PercentEscaper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
@@ -9,12 +12,13 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.RequestContext;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.CorruptDataException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -26,21 +30,13 @@ import java.util.Optional;
  * Stores LFS objects at the local site. An object needs no lease, because its name is its hash. It
  * is a record in the project's stream, so every site has it before any ref that was pushed later.
  */
-final class LfsService {
+public final class LfsService {
   private final SiteLog cluster;
   private final Federation federation;
   private final NodeStore store;
   private final long maxObjectBytes;
   private final Counter uploadedBytes;
   private final Counter downloadedBytes;
-
-  /** An open object. */
-  record Content(long size, InputStream stream) implements Closeable {
-    @Override
-    public void close() throws IOException {
-      stream.close();
-    }
-  }
 
   LfsService(
       SiteLog cluster,
@@ -86,19 +82,62 @@ final class LfsService {
         .ifPresent(error -> {
           throw new RefusedException(Code.INVALID, error);
         });
-    store.requireFreeSpace();
     StoredFile file = FileStore.describeLfsObject(oid, size);
-    FileStore files;
-    try (ProjectHandle project = cluster.readStale(access.projectId())) {
-      files = project.objects().files();
-    }
     try {
-      if (!files.receive(file, 0, content)) {
+      if (!openFilesForUpload(access).receive(file, 0, content)) {
         throw new RefusedException(Code.INVALID, "the content is shorter than size=" + size);
       }
     } catch (CorruptDataException e) {
       throw new RefusedException(Code.INVALID, String.valueOf(e.getMessage()));
     }
+    commitObject(access, requestId, file);
+  }
+
+  /** Like {@link #upload}, for content whose hash the client has not announced. Returns that. */
+  public String storeContent(ProjectAccess access, long size, InputStream content)
+      throws IOException {
+    access.require(Permission.WRITE);
+    if (size > maxObjectBytes) {
+      throw new RefusedException(
+          Code.INVALID, "a file can have at most %d bytes".formatted(maxObjectBytes));
+    }
+    StoredFile file = openFilesForUpload(access).storeLfsObject(content, size);
+    commitObject(access, /* requestId= */ "", file);
+    return file.getSha256();
+  }
+
+  /** A file passes through a window from a proxying node, and through those to the other copies. */
+  public static void beginUpload(Task task) {
+    task.newReservation().add(3L * RpcChannel.SAME_SITE_WINDOW_BYTES);
+    task.beginWrite();
+  }
+
+  void sendObject(RequestContext request, String oid) throws IOException {
+    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      downloadedBytes.increment((double) sendContent(request, project, oid));
+    }
+  }
+
+  /** Sends an object as a file to save. Its type is never that of a page, whatever its name. */
+  public static void sendAttachment(
+      RequestContext request, ProjectHandle project, String oid, String fileName)
+      throws IOException {
+    request
+        .http()
+        .header(
+            "Content-Disposition",
+            "attachment; filename*=UTF-8''" + new PercentEscaper("-._", false).escape(fileName));
+    sendContent(request, project, oid);
+  }
+
+  private FileStore openFilesForUpload(ProjectAccess access) {
+    store.requireFreeSpace();
+    try (ProjectHandle project = cluster.readStale(access.projectId())) {
+      return project.objects().files();
+    }
+  }
+
+  private void commitObject(ProjectAccess access, String requestId, StoredFile file) {
     RefusedException.requireAccepted(
         federation.execute(
             access
@@ -106,20 +145,25 @@ final class LfsService {
                 .setAddLfsObjects(true)
                 .setObjects(ObjectPayload.newBuilder().addFiles(file))
                 .build()));
-    uploadedBytes.increment((double) size);
+    uploadedBytes.increment((double) file.getSize());
   }
 
-  Content download(ProjectAccess access, String oid) throws IOException {
-    try (ProjectHandle project = cluster.read(access.projectId())) {
-      long size =
-          project
-              .view()
-              .findLfsObject(oid)
-              .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "Object does not exist"))
-              .getSize();
-      downloadedBytes.increment((double) size);
-      return new Content(
-          size, project.objects().files().openReferenced(FileStore.describeLfsObject(oid, size)));
+  /** Returns the object's size. */
+  @CanIgnoreReturnValue
+  private static long sendContent(RequestContext request, ProjectHandle project, String oid)
+      throws IOException {
+    long size =
+        project
+            .view()
+            .findLfsObject(oid)
+            .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "Object does not exist"))
+            .getSize();
+    try (InputStream content =
+        project.objects().files().openReferenced(FileStore.describeLfsObject(oid, size))) {
+      request.http().res().setContentType("application/octet-stream");
+      request.http().res().setContentLengthLong(size);
+      content.transferTo(request.openBinaryResponse());
     }
+    return size;
   }
 }

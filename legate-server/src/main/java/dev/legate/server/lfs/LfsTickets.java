@@ -79,7 +79,9 @@ public final class LfsTickets {
       return Optional.empty();
     }
     String project = request.pathParam("owner") + "/" + request.pathParam("repo");
-    boolean upload = request.http().req().getMethod().equals("PUT");
+    boolean upload =
+        !request.http().req().getMethod().equals("GET")
+            && !request.http().path().endsWith("/objects/batch");
     return Optional.of(
         verify(header.substring(SCHEME.length()))
             .filter(ticket ->

@@ -201,7 +201,7 @@ public final class LegateNode implements AutoCloseable {
     ssh.ifPresent(module -> module.registerRoutes(routes));
     new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
     catalog.registerRoutes(routes);
-    RepositoryRoutes.register(routes, cluster, federation, catalog, diffs);
+    RepositoryRoutes.register(routes, cluster, federation, catalog, diffs, lfs.service());
     webhooks.registerRoutes(routes);
     audit.registerRoutes(routes);
     reviews.registerRoutes(routes);

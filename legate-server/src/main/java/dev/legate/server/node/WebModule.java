@@ -23,6 +23,7 @@ import dev.legate.server.web.code.BranchPages;
 import dev.legate.server.web.code.CodeRoutes;
 import dev.legate.server.web.code.CodeSearchPages;
 import dev.legate.server.web.code.CommitPages;
+import dev.legate.server.web.code.ReleasePages;
 import dev.legate.server.web.code.TreePages;
 import dev.legate.server.web.diff.DiffPresenter;
 import dev.legate.server.web.page.PageRenderer;
@@ -119,6 +120,7 @@ final class WebModule implements AutoCloseable {
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
     new BranchPages(new BranchService(cluster, federation), browse, pages).registerRoutes(routes);
+    new ReleasePages(pages).registerRoutes(routes);
     new CodeSearchPages(browse, pages).registerRoutes(routes);
   }
 

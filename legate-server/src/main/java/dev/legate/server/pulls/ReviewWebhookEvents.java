@@ -63,6 +63,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
           PURGED_REVISION,
           MERGE_PREVIEW_ID,
           RELEASE,
+          ASSET,
           KIND_NOT_SET ->
           Stream.empty();
     };

@@ -10,6 +10,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReleaseAssets;
 import dev.legate.core.review.Releases;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.catalog.GitHubJson;
@@ -27,7 +28,7 @@ import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
-/** GitHub's release endpoints, without assets. */
+/** GitHub's release endpoints. */
 final class ReleaseRoutes {
   private record ReleaseInput(
       @Nullable String tagName,
@@ -62,14 +63,8 @@ final class ReleaseRoutes {
     routes.get(
         path + "/latest",
         READ,
-        opener.wrap(request ->
-            respondWithRelease(
-                request,
-                new Releases(request.view())
-                        .listReleases(
-                            release -> !release.getDraft() && !release.getPrerelease(), 0, 1)
-                        .stream()
-                        .findFirst())));
+        opener.wrap(
+            request -> respondWithRelease(request, new Releases(request.view()).findLatest())));
     routes.get(
         path + "/tags/<tag>",
         READ,
@@ -161,16 +156,15 @@ final class ReleaseRoutes {
     context.respondNoContent();
   }
 
-  private static Optional<Release> findById(RepositoryRequest request) {
+  static Optional<Release> findById(RepositoryRequest request) {
     return new Releases(request.view()).findRelease(request.context().pathParamAsLong("id"));
   }
 
   private static boolean isVisible(RepositoryRequest request, Release release) {
-    return !release.getDeleted()
-        && (!release.getDraft() || request.context().access().has(Permission.WRITE));
+    return Releases.isVisible(release, request.context().access().has(Permission.WRITE));
   }
 
-  private static Release requireVisible(RepositoryRequest request, Optional<Release> release) {
+  static Release requireVisible(RepositoryRequest request, Optional<Release> release) {
     return release
         .filter(found -> isVisible(request, found))
         .orElseThrow(() -> HttpError.notFound("No such release"));
@@ -189,7 +183,7 @@ final class ReleaseRoutes {
             .put("id", release.getId())
             .put("node_id", GitHubJson.formatNodeId("Release", release.getId()))
             .put("url", url)
-            .put("html_url", request.getHtmlUrl() + "/tree/" + tag)
+            .put("html_url", request.getHtmlUrl() + "/releases/tag/" + tag)
             .put("assets_url", url + "/assets")
             .put("upload_url", url + "/assets{?name,label}")
             .put("tarball_url", request.getApiUrl() + "/tarball/refs/tags/" + tag)
@@ -202,7 +196,12 @@ final class ReleaseRoutes {
             .put("prerelease", release.getPrerelease())
             .put("created_at", createdAt)
             .put("published_at", release.getDraft() ? null : createdAt);
-    json.putArray("assets");
+    json.putArray("assets")
+        .addAll(
+            new ReleaseAssets(request.view())
+                .streamAssets(release.getId())
+                .map(asset -> AssetRoutes.renderAsset(request, release, asset))
+                .toList());
     return json.set(
         "author",
         new ReviewLinks(GitHubJson.from(request.context()), request.context().access().project())

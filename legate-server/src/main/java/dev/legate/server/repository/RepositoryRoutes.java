@@ -6,6 +6,7 @@ import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
+import dev.legate.server.lfs.LfsService;
 import dev.legate.server.review.ReviewStore;
 
 /** Registers the routes of this package. */
@@ -17,7 +18,8 @@ public final class RepositoryRoutes {
       SiteCluster cluster,
       Federation federation,
       CatalogModule catalog,
-      DiffService diffs) {
+      DiffService diffs,
+      LfsService lfs) {
     RepositoryRequest.Opener opener = new RepositoryRequest.Opener(cluster, new BrowseService());
     RefWriter writer = new RefWriter(federation);
     new BranchRoutes(
@@ -26,7 +28,9 @@ public final class RepositoryRoutes {
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);
     ArchiveRoutes.register(routes, opener);
-    new ReleaseRoutes(new ReviewStore(cluster, federation), writer).register(routes, opener);
+    ReviewStore store = new ReviewStore(cluster, federation);
+    new ReleaseRoutes(store, writer).register(routes, opener);
+    new AssetRoutes(store, lfs).register(routes, opener);
     ContentRoutes.register(routes, opener);
     new FileWriteRoutes(writer).register(routes, opener);
   }

@@ -44,7 +44,7 @@ final class GraphDocuments {
     putLiteral(review.at("/base/repo/name"), "name");
     putLiteral(review.at("/base/repo/owner/login"), "owner", "organization.login");
     putLiteral(review.at("/user/login"), "user.login");
-    putLiteral(review.at("/base/ref"), "baseRefName", "headRefName", "headRef");
+    putLiteral(review.at("/base/ref"), "baseRefName", "headRefName", "headRef", "qualifiedName");
     putLiteral(review.at("/head/sha"), "oid");
     putLiteral(review.path("number"), "number");
     putLiteral("\"1\"", "slug", "title", "body", "tagName");

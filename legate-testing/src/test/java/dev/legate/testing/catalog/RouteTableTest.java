@@ -62,7 +62,7 @@ class RouteTableTest {
   private static final Pattern READER_WRITES =
       Pattern.compile(
           """
-          /git-upload-pack$ | /info/lfs/(objects/batch|locks) | /preview$
+          /git-upload-pack$ | /info/lfs/objects/batch | /preview$
           | \\{number}/(comments|comments/\\{id}/replies|reviews|reviews/\\{\\w+}(/events)?)$
           | \\{number}/(drafts?|threads|viewed)(/|$)
           """,

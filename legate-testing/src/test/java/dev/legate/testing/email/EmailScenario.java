@@ -35,12 +35,10 @@ public final class EmailScenario {
     asha = cluster.createUser("asha");
     jonas = cluster.createUser("jonas");
     misaddressed = cluster.createUser("misaddressed");
-    Map.of(asha, getAddress(asha), jonas, getAddress(jonas), misaddressed, "not an address")
-        .forEach((user, address) ->
-            cluster
-                .primary()
-                .api(cluster.admin())
-                .patch("/api/legate/v1/users/" + user.login(), Map.of("email", address)));
+    cluster
+        .primary()
+        .api(cluster.admin())
+        .patch("/api/legate/v1/users/" + misaddressed.login(), Map.of("email", "not an address"));
     project = cluster.createProject(asha, jonas, misaddressed);
   }
 

@@ -33,6 +33,7 @@ final class LargeProject {
   private static final int COMMENTS_PER_BATCH = 16;
 
   final TestProject project;
+  final TestProject disposableProject;
   final TestUser owner;
   final LargeHistory history;
   final List<String> reviewNumbers = new ArrayList<>();
@@ -45,6 +46,7 @@ final class LargeProject {
     this.cluster = cluster;
     this.webhookUrl = webhookUrl;
     owner = cluster.createUser("owner");
+    disposableProject = cluster.createProjectWithMain(owner);
     project = new TestProject("large", "project");
     RestClient api = cluster.primary().api(owner);
     cluster

@@ -22,10 +22,12 @@ import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.email.SmtpServer;
+import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
@@ -49,11 +51,11 @@ record LogConsumers(
   /** Returns the check of each package. */
   Map<String, Executable> listChecks() {
     return Map.ofEntries(
-        entry("federation.stream", cluster::awaitConvergence),
+        entry("federation.stream", this::awaitReplication),
         entry("federation.site", this::checkForwardedPush),
         entry("federation.write", this::checkForwardedPush),
         entry("federation.placement", this::checkLeasePlacement),
-        entry("federation.admin", this::checkVerification),
+        entry("federation.admin", this::awaitReplication),
         entry("server.git", this::checkRefListing),
         entry("server.catalog", this::checkDeletionNotices),
         entry("server.audit", this::checkFlaggedWrite),
@@ -95,12 +97,23 @@ record LogConsumers(
     waitUntilAsserted(() -> assertThat(branch.getOwner(cluster.replica())).isEqualTo("bangalore"));
   }
 
-  private void checkVerification() {
-    waitUntilAsserted(() ->
-        assertThat(getApi().post("/api/legate/v1/sites/bangalore/verify", null))
-            .filteredOn(result -> result.path("project").asText().equals(large.project.fullName()))
-            .extracting(result -> result.path("result").asText())
-            .containsExactly("equal"));
+  /** Ignores the projects of other users, whose continuous pushes are always in transit. */
+  private void awaitReplication() {
+    Pattern names = Pattern.compile("\\(catalog\\)|(large|%s)/.*".formatted(large.owner.login()));
+    waitUntilAsserted(() -> {
+      assertThat(
+              cluster
+                  .replica()
+                  .api(cluster.admin())
+                  .get("/api/legate/v1/status")
+                  .findValuesAsText("connected"))
+          .containsExactly("true");
+      assertThat(getApi().post("/api/legate/v1/sites/bangalore/verify", null))
+          .filteredOn(result -> names.matcher(result.path("project").asText()).matches())
+          .extracting(result -> result.path("result").asText())
+          .hasSizeGreaterThan(1)
+          .containsOnly("equal");
+    });
   }
 
   /** The first listing is cached, and the second is derived from it and the log. */
@@ -112,7 +125,7 @@ record LogConsumers(
   }
 
   private void checkDeletionNotices() throws IOException {
-    TestProject project = cluster.createProjectWithMain(large.owner);
+    TestProject project = large.disposableProject;
     pushLateAtReplica(
         cluster.replica().smartHttp(large.owner, project),
         () -> getApi().delete(project.apiPath("")));
@@ -152,13 +165,16 @@ record LogConsumers(
 
   private void checkEmail() {
     String login = large.owner.login();
-    getApi().patch("/api/legate/v1/users/" + login, Map.of("email", "owner@example.com"));
     getApi()
         .put(
             large.project.legateApiPath(
                 "/reviews/%s/attention/%s".formatted(large.reviewNumbers.getFirst(), login)),
             null);
-    waitUntilAsserted(() -> assertThat(smtp.listMessages("owner@example.com")).hasSize(1));
+    waitUntilAsserted(() ->
+        assertThat(smtp.listMessages(login + "@example.com"))
+            .extracting(MimeMessage::getContent)
+            .asString()
+            .containsOnlyOnce("asked for your attention"));
   }
 
   private void checkSearch() {
@@ -175,13 +191,13 @@ record LogConsumers(
   /** Pushes a large record during a cut that hides {@code primaryChange} from the replica. */
   private void pushLateAtReplica(SmartHttpClient remote, Runnable primaryChange)
       throws IOException {
-    cluster.awaitConvergence();
+    awaitReplication();
     ObjectId tip = remote.listRefs("refs/heads/main").get("refs/heads/main");
     cluster.cutLinkAndAwaitDetection();
     primaryChange.run();
     LargeHistory.pushManyBranches(remote, "bangalore/", tip);
     cluster.healLink();
-    cluster.awaitConvergence();
+    awaitReplication();
   }
 
   private RestClient getApi() {

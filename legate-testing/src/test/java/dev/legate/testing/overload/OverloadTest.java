@@ -67,6 +67,7 @@ class OverloadTest {
   private static TestNode node;
   private static List<Route> routes;
   private static LargeProject large;
+  private static EmailScenario email;
   private static List<TestUser> users;
   private static final Set<String> deliveredEvents = ConcurrentHashMap.newKeySet();
 
@@ -92,6 +93,7 @@ class OverloadTest {
             .config("bangalore:email.server", replicaSmtp.getAddress())
             .start();
     node = cluster.primary().node(0);
+    email = new EmailScenario(cluster, primarySmtp, replicaSmtp);
     routes = RouteTable.readRoutes(cluster, cluster.replica().node(0));
     webhookReceiver =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -142,7 +144,7 @@ class OverloadTest {
   @Test
   @Order(0)
   void eachEmailArrivesOnceFromTheHomeSite() throws IOException, MessagingException {
-    new EmailScenario(cluster, primarySmtp, replicaSmtp).checkEachEventArrivesOnceFromTheHomeSite();
+    email.checkEachEventArrivesOnceFromTheHomeSite();
   }
 
   @Test

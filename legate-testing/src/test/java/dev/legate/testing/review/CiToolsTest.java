@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
@@ -38,6 +39,7 @@ class CiToolsTest {
     runScript("cd work; ln -s app.txt link; echo true > run.sh; chmod +x run.sh");
     fixture.git.run("add", ".");
     fixture.git.run("commit", "--message", "Add a link and a script");
+    fixture.cluster.cutLink();
     fixture.git.run("push", "origin", "HEAD:refs/heads/bangalore/files");
 
     try (InputStream archive =
@@ -69,6 +71,28 @@ class CiToolsTest {
     for (TestNode node : fixture.replica.nodes()) {
       assertThat(node.api(fixture.asha).get(path).path("id").asLong()).isEqualTo(id);
     }
+  }
+
+  @Test
+  void formerGitApiAndPageUrlsWorkAfterTransfer() {
+    String organization = "org-" + fixture.asha.login();
+    fixture
+        .replica
+        .api(fixture.cluster.admin())
+        .post(
+            "/api/v3/admin/organizations",
+            Map.of("login", organization, "admin", fixture.asha.login()));
+    asha.post(fixture.project.apiPath("/transfer"), Map.of("new_owner", organization));
+    fixture.cluster.cutLink();
+
+    fixture.git.run("push", "origin", "HEAD:refs/heads/bangalore/a");
+    assertThat(asha.get(fixture.project.apiPath("")).at("/owner/login").asText())
+        .isEqualTo(organization);
+    assertThat(
+            WebSession.signIn(fixture.replica.url(), fixture.asha.token())
+                .get("/" + fixture.project.fullName() + "/branches")
+                .body())
+        .contains(organization, "bangalore/a");
   }
 
   @Test

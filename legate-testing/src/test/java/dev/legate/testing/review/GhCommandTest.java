@@ -3,17 +3,22 @@ package dev.legate.testing.review;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.HttpsProxy;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,12 +121,56 @@ class GhCommandTest {
         .until(() -> runScript(fixture.asha, "gh pr view --json state").contains("MERGED"));
   }
 
+  @Test
+  void publishesReleaseWithAssetsDuringCut() {
+    TestUser asha = fixture.asha;
+    runScript(asha, "git tag v1; git push origin v1; seq 500000 > app.bin; echo old > 'é 1.html'");
+    fixture.cluster.cutLink();
+
+    runScript(asha, "gh release create v1 app.bin 'é 1.html' --title First --notes '**Notes**'");
+    assertThat(runScript(asha, "! gh release upload v1 app.bin 2>&1")).contains("already exists");
+    runScript(asha, "echo new > 'é 1.html'; gh release upload v1 'é 1.html' --clobber");
+    assertThat(runScript(fixture.ben, "gh release list")).contains("First\tLatest\tv1");
+    runScript(fixture.ben, "gh release download v1 --dir copy; cmp app.bin copy/app.bin");
+    runScript(asha, "gh release delete-asset v1 app.bin --yes");
+    runScript(asha, "gh release create v2 app.bin --draft --notes Later");
+    assertThat(runScript(asha, "gh release view v2")).contains("draft:\ttrue", "app.bin");
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    RestClient api = fixture.primary.api(asha);
+    TestUser reader = fixture.cluster.createUser("reader");
+    api.put(
+        fixture.project.apiPath("/collaborators/" + reader.login()), Map.of("permission", "read"));
+    JsonNode releases = api.get(fixture.project.apiPath("/releases"));
+    WebSession session = WebSession.signIn(fixture.primary.url(), reader.token());
+    Function<String, String> getPath =
+        pointer -> URI.create(releases.at(pointer).asText()).getRawPath();
+    assertThat(session.get(getPath.apply("/1/html_url")).body())
+        .contains("<strong>Notes</strong>", "é 1.html")
+        .doesNotContain("app.bin");
+    var download = session.get(getPath.apply("/1/assets/0/browser_download_url"));
+    assertThat(download.body()).isEqualTo("new\n");
+    assertThat(download.headers().firstValue("Content-Type")).contains("application/octet-stream");
+    assertThat(session.get(getPath.apply("/0/assets/0/browser_download_url")).body())
+        .contains("no release for the tag v2");
+    assertThat(
+            fixture
+                .primary
+                .api(reader)
+                .send("GET", getPath.apply("/0/assets/0/url"), null)
+                .status())
+        .isEqualTo(404);
+  }
+
   @CanIgnoreReturnValue
   private String runScript(TestUser user, String script) {
     ProcessBuilder shell =
         new ProcessBuilder("sh", "-ec", script).directory(workingDirectory.toFile());
     shell.environment().keySet().retainAll(Set.of("PATH"));
     shell.environment().putAll(proxy.getEnvironment());
+    // The site does not know of the TLS proxy, so its links, such as upload_url, use plain HTTP.
+    shell.environment().put("HTTP_PROXY", fixture.replica.url().toString());
     shell
         .environment()
         .putAll(

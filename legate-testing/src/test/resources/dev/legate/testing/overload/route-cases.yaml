@@ -120,8 +120,8 @@
 - routes: ^PUT .*/lfs/objects/
   parameters: {oid: [ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb], size: ["1"]}
   rawBody: a
-- routes: /lfs/locks
-  refusal: locking
+- routes: /unlock$
+  parameters: {id: [$lock.lock.id]}
 
 # Files, refs, statuses and releases.
 - routes: ^PUT .*/contents/
@@ -161,6 +161,11 @@
 - routes: ^POST .*/releases$
   body: {tag_name: $unique}
   requires: []
+- routes: ^POST .*/assets$
+  query: name=a
+  rawBody: $longText
+- routes: /releases/(assets|download)/
+  parameters: {id: [$asset.id], asset: [$release.tag_name/$asset.name]}
 - routes: /releases
   parameters: {id: [$release.id], tag: [$release.tag_name]}
   requires: [release]

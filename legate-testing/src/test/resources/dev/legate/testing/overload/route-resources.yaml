@@ -49,6 +49,12 @@ leaseDefault:
 release:
   request: POST /api/v3/repos/large/project/releases
   body: {tag_name: $unique}
+asset:
+  request: POST /api/v3/repos/large/project/releases/$release.id/assets?name=a
+  body: $longText
+lock:
+  request: POST /large/project.git/info/lfs/locks
+  body: {path: $unique}
 checkRun:
   request: POST /api/v3/repos/large/project/check-runs
   body: {name: ci, head_sha: $tip}

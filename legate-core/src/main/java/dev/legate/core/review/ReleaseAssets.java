@@ -1,0 +1,104 @@
+package dev.legate.core.review;
+
+import com.google.common.base.CharMatcher;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReleaseAsset;
+import dev.legate.core.proto.ReviewChange;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads and writes the files of releases. Any site changes them, and the latest change wins. */
+public final class ReleaseAssets {
+  private static final int MAX_ASSET_COUNT = 1000;
+
+  private static final Table<ReleaseAsset> ASSETS = Table.ofMessages(0x3c, ReleaseAsset.parser());
+
+  /** Keyed by (release ID, name, asset ID), without deleted assets. */
+  private static final Table<Long> IDS_BY_NAME = Table.ofLongs(0x3d);
+
+  private final Tables tables;
+
+  public ReleaseAssets(ProjectView project) {
+    this.tables = project.tables();
+  }
+
+  /** Finds an asset by ID, even a deleted one. */
+  public Optional<ReleaseAsset> findAsset(long id) {
+    return tables.find(ASSETS, Key.of(id));
+  }
+
+  /** Sites can each upload an asset with one name during a cut. All then return the same one. */
+  public Optional<ReleaseAsset> findByName(long releaseId, String name) {
+    return tables
+        .findFirst(IDS_BY_NAME, Key.of(releaseId).add(name), ScanOrder.ASCENDING)
+        .flatMap(this::findAsset);
+  }
+
+  /** Streams the assets of a release by name. */
+  public Stream<ReleaseAsset> streamAssets(long releaseId) {
+    return tables.stream(IDS_BY_NAME, Key.of(releaseId)).flatMap(id -> findAsset(id).stream());
+  }
+
+  /** Refuses an {@code asset} that exceeds a limit, or has the name of another. */
+  public void checkAsset(ReleaseAsset asset) {
+    String name = asset.getName();
+    ReviewLimits.checkNotBlank("name", name);
+    ReviewLimits.checkLine("name", name, ReviewLimits.MAX_NAME_LENGTH);
+    ReviewLimits.checkLine("label", asset.getLabel(), ReviewLimits.MAX_NAME_LENGTH);
+    ReviewLimits.checkLine("content type", asset.getContentType(), ReviewLimits.MAX_NAME_LENGTH);
+    // Clients save an asset under its name.
+    if (CharMatcher.anyOf("/\\").or(CharMatcher.javaIsoControl()).matchesAnyOf(name)
+        || CharMatcher.is('.').matchesAllOf(name)) {
+      throw new RefusedException(Code.INVALID, "name must be a file name without a directory");
+    }
+    if (findAsset(asset.getId()).filter(stored -> stored.getName().equals(name)).isEmpty()
+        && findByName(asset.getReleaseId(), name).isPresent()) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS, "the release already has an asset named " + name);
+    }
+    if (asset.getId() == 0) {
+      ReviewLimits.checkCount(
+          "assets of a release",
+          tables.list(IDS_BY_NAME, Key.of(asset.getReleaseId())).size() + 1,
+          MAX_ASSET_COUNT);
+    }
+  }
+
+  static void putAsset(CommandContext context, ReleaseAsset input) {
+    new ReleaseAssets(context.view()).checkAsset(input);
+    // This read also keeps the asset's record from overtaking that of its content.
+    if (context.view().findLfsObject(input.getSha256()).isEmpty()) {
+      throw new RefusedException(Code.INVALID, "the content of the asset was not uploaded");
+    }
+    ReleaseAsset.Builder asset = input.toBuilder().setUpdated(WriteStamps.create(context));
+    if (input.getId() == 0) {
+      asset
+          .setId(context.allocateId())
+          .setUploader(Reviews.toUser(context.actor()))
+          .setCreated(asset.getUpdated());
+    }
+    ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setAsset(asset));
+    context.result().addReviewsBuilder().addCreatedIds(asset.getId());
+  }
+
+  static void applyAsset(MutableTables tables, ReleaseAsset asset) {
+    ReleaseAsset stored = tables.find(ASSETS, Key.of(asset.getId())).orElse(asset);
+    if (StampOrder.ASCENDING.compare(stored.getUpdated(), asset.getUpdated()) <= 0) {
+      tables.put(ASSETS, Key.of(asset.getId()), asset);
+      tables.delete(IDS_BY_NAME, createNameKey(stored));
+      tables.putOrDelete(IDS_BY_NAME, createNameKey(asset), asset.getId(), !asset.getDeleted());
+    }
+  }
+
+  private static Key createNameKey(ReleaseAsset asset) {
+    return Key.of(asset.getReleaseId()).add(asset.getName()).add(asset.getId());
+  }
+}

@@ -1,0 +1,83 @@
+package dev.legate.server.web.code;
+
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Release;
+import dev.legate.core.proto.ReleaseAsset;
+import dev.legate.core.review.ReleaseAssets;
+import dev.legate.core.review.Releases;
+import dev.legate.server.auth.Permission;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.lfs.LfsService;
+import dev.legate.server.web.page.PageRenderer;
+import dev.legate.server.web.page.Slice;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** A project's releases and their files. */
+public record ReleasePages(PageRenderer pages) {
+  private static final int PAGE_SIZE = 10;
+
+  public void registerRoutes(CodeRoutes routes) {
+    routes.get("/releases", (request, view, _) -> showReleases(request, view));
+    routes.get(
+        "/releases/tag/<tag>",
+        (request, view, _) ->
+            renderReleases(
+                request, view, List.of(requireRelease(request, view, request.pathParam("tag")))));
+    routes
+        .routes()
+        .get(
+            "/{owner}/{repo}/releases/download/<asset>",
+            AccessRule.project(Permission.READ),
+            request -> {
+              try (ProjectHandle project = routes.cluster().read(request.access().projectId())) {
+                sendAsset(request, project);
+              }
+            });
+  }
+
+  private void showReleases(RequestContext request, ProjectView view) {
+    renderReleases(
+        request,
+        view,
+        new Releases(view)
+            .listReleases(
+                release -> isVisible(request, release),
+                (request.page().number() - 1) * PAGE_SIZE,
+                PAGE_SIZE + 1));
+  }
+
+  private void renderReleases(RequestContext request, ProjectView view, List<Release> releases) {
+    Slice<Release> page =
+        Slice.of(request, releases.stream().limit(PAGE_SIZE).toList(), releases.size() > PAGE_SIZE);
+    pages.render(
+        request, "code/releases", Map.of("releases", page, "assets", new ReleaseAssets(view)));
+  }
+
+  private static void sendAsset(RequestContext request, ProjectHandle project) throws IOException {
+    String tagAndName = request.pathParam("asset");
+    int separator = tagAndName.lastIndexOf('/');
+    Release release =
+        requireRelease(request, project.view(), tagAndName.substring(0, Math.max(0, separator)));
+    ReleaseAsset asset =
+        new ReleaseAssets(project.view())
+            .findByName(release.getId(), tagAndName.substring(separator + 1))
+            .orElseThrow(() -> HttpError.notFound("This release has no such file"));
+    LfsService.sendAttachment(request, project, asset.getSha256(), asset.getName());
+  }
+
+  private static Release requireRelease(RequestContext request, ProjectView view, String tag) {
+    return new Releases(view)
+        .findByTag(tag)
+        .filter(release -> isVisible(request, release))
+        .orElseThrow(() -> HttpError.notFound("This project has no release for the tag " + tag));
+  }
+
+  private static boolean isVisible(RequestContext request, Release release) {
+    return Releases.isVisible(release, request.access().has(Permission.WRITE));
+  }
+}

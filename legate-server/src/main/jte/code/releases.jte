@@ -1,0 +1,38 @@
+@import dev.legate.core.proto.Release
+@import dev.legate.core.proto.ReleaseAsset
+@import dev.legate.core.review.ReleaseAssets
+@import dev.legate.server.web.markdown.Markdown
+@import dev.legate.server.web.page.Formats
+@import dev.legate.server.web.page.Page
+@import dev.legate.server.web.page.Slice
+@import dev.legate.server.web.page.Urls
+@import java.time.Instant
+@import java.util.List
+@param Page page
+@param Slice<Release> releases
+@param ReleaseAssets assets
+@template.layout.project(page = page, title = "Releases", tab = "branches", content = @`
+  <div class="stack">
+    <h1>Releases</h1>
+    @for(Release release : releases.items())
+      !{String tag = Urls.encodePath(release.getTagName());}
+      <section class="card card-body stack">
+        <h2><a href="${page.projectUrl()}/releases/tag/${tag}">${release.getName().isBlank() ? release.getTagName() : release.getName()}</a></h2>
+        <div class="muted small">
+          ${release.getDraft() ? "Draft" : release.getPrerelease() ? "Prerelease" : "Release"} of <code>${release.getTagName()}</code>
+          by ${release.getAuthor().getLogin()} · @template.ui.time(Instant.ofEpochMilli(release.getCreated().getTimeMillis()))
+        </div>
+        <div class="markdown">${Markdown.renderComment(release.getBody(), page.projectUrl(), List.of())}</div>
+        @for(ReleaseAsset asset : assets.streamAssets(release.getId()).toList())
+          <div>
+            <a href="${page.projectUrl()}/releases/download/${tag}/${Urls.encodePath(asset.getName())}" download>${asset.getLabel().isBlank() ? asset.getName() : asset.getLabel()}</a>
+            <span class="muted small">${Formats.formatBytes(asset.getSize())}</span>
+          </div>
+        @endfor
+      </section>
+    @else
+      <p class="muted">This project has no releases. Create one with <code>gh release create</code> or the API.</p>
+    @endfor
+    @template.ui.pager(releases)
+  </div>
+`)
