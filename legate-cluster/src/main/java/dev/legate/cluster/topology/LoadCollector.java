@@ -126,7 +126,8 @@ public final class LoadCollector {
           samples.put(node, new NodeSpeeds.Sample(requestCount, busyTime));
         });
     // Counters fall when they decay or a node restarts.
-    if (samples.size() == after.topology().getNodesCount()
+    if (!samples.isEmpty()
+        && samples.size() == after.topology().getNodesCount()
         && samples.values().stream()
             .allMatch(sample -> sample.requestCount() >= 0 && sample.busyTime().isPositive())) {
       speeds.addInterval(Duration.ofNanos(after.nanoTime() - before.nanoTime()), samples);

@@ -1,6 +1,7 @@
 package dev.legate.cluster.topology;
 
 import com.google.common.collect.Maps;
+import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +11,10 @@ import java.util.Map;
  * CPU time. Only busy intervals count, because an idle node's time says nothing about its speed.
  */
 final class NodeSpeeds {
-  private static final double MIN_BUSY_UTILIZATION = 0.5;
+  /** Of the median node, because one node is also busy when it compiles or repacks. */
+  private static final double MIN_BUSY_UTILIZATION = 1.0 / 3;
+
+  private static final Duration MIN_MEASURED_TIME = Duration.ofMinutes(2);
 
   /** In busy time. */
   private static final Duration HALF_LIFE = Duration.ofMinutes(5);
@@ -20,16 +24,22 @@ final class NodeSpeeds {
 
   private final Map<String, Double> requestCounts = new HashMap<>();
   private final Map<String, Double> busySeconds = new HashMap<>();
+  private Duration measuredTime = Duration.ZERO;
 
   /** What one node did in an interval. {@code busyTime} is its CPU time for each processor. */
   record Sample(double requestCount, Duration busyTime) {}
 
   void addInterval(Duration elapsed, Map<String, Sample> samplesByNode) {
-    if (samplesByNode.values().stream()
-        .allMatch(
-            sample -> sample.busyTime().toNanos() < MIN_BUSY_UTILIZATION * elapsed.toNanos())) {
+    double medianNanos =
+        Quantiles.median()
+            .compute(
+                samplesByNode.values().stream()
+                    .map(sample -> sample.busyTime().toNanos())
+                    .toList());
+    if (medianNanos < MIN_BUSY_UTILIZATION * elapsed.toNanos()) {
       return;
     }
+    measuredTime = measuredTime.plus(elapsed);
     double decay = Math.pow(0.5, (double) elapsed.toNanos() / HALF_LIFE.toNanos());
     samplesByNode.forEach((node, sample) -> {
       requestCounts.merge(node, sample.requestCount(), (old, added) -> old * decay + added);
@@ -40,6 +50,9 @@ final class NodeSpeeds {
 
   /** Returns multiples of the average speed, for the nodes that have had enough requests. */
   Map<String, Double> computeSpeeds() {
+    if (measuredTime.compareTo(MIN_MEASURED_TIME) < 0) {
+      return Map.of();
+    }
     Map<String, Double> rates = new HashMap<>();
     Maps.filterValues(requestCounts, count -> count >= MIN_NODE_REQUEST_COUNT)
         .forEach((node, count) -> rates.put(node, count / busySeconds.getOrDefault(node, 0.0)));
