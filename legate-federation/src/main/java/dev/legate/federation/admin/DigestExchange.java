@@ -77,7 +77,7 @@ public final class DigestExchange {
         LongStream.of(CATALOG_ID).filter(id -> id > afterId),
         site.catalog()
             .streamProjectsById(Math.max(afterId, CATALOG_ID))
-            .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED)
+            .filter(project -> !project.getPurged())
             .mapToLong(Project::getId));
   }
 
@@ -150,8 +150,18 @@ public final class DigestExchange {
     if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
       grantNumbers(request);
     }
-    readProjects(request, (_, view) -> response.addDigests(Handshake.computeDigest(view, request)));
+    readProjects(request, (_, view) -> response.addDigests(computeDigest(view, request)));
     return response.build();
+  }
+
+  /** A site that joined after the deletion of a project never receives it. */
+  private ProjectDigest computeDigest(ProjectView view, DigestRequest request) {
+    return view.exists()
+            && !request.getPeer().isEmpty()
+            && view.findSite(request.getPeer()).isEmpty()
+            && site.isDeleted(view.projectId())
+        ? ProjectDigest.newBuilder().setProjectId(view.projectId()).build()
+        : Handshake.computeDigest(view, request);
   }
 
   private void checkPeerDigests(DigestRequest request) {
@@ -161,7 +171,7 @@ public final class DigestExchange {
         request,
         (digest, view) -> {
           Handshake.planCheck(view, request, digest, recovering)
-              .filter(_ -> !site.isDeleted(view.projectId()))
+              .filter(_ -> !site.isPurged(view.projectId()))
               .ifPresent(acknowledge ->
                   commands.add(
                       site.newCommand(view.projectId()).setAcknowledge(acknowledge).build()));

@@ -40,7 +40,7 @@ public final class Recovery {
     /** Returns the IDs of the catalog and of all projects that hold data. */
     List<Long> listProjectIds();
 
-    boolean isDeleted(long projectId);
+    boolean isPurged(long projectId);
   }
 
   /** Each phase starts when the effects of the previous one have ended. */
@@ -169,7 +169,7 @@ public final class Recovery {
     boolean reached =
         Stream.of(target, pair.remote().getApplied())
             .anyMatch(vector -> VersionVectors.covers(pair.local().getApplied(), vector));
-    if ((reached && !pair.local().getSnapshotIncomplete()) || environment.isDeleted(projectId)) {
+    if ((reached && !pair.local().getSnapshotIncomplete()) || environment.isPurged(projectId)) {
       return;
     }
     if (pair.getStreamFault().isEmpty()) {

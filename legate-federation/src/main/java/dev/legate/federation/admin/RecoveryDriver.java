@@ -71,8 +71,8 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
-    return site.isDeleted(projectId);
+  public boolean isPurged(long projectId) {
+    return site.isPurged(projectId);
   }
 
   private void runEffect(RecoveryEffect effect, RestoreMarker marker) {

@@ -158,7 +158,8 @@ public final class SiteVerifier {
     if (!pair.local().getApplied().equals(pair.remote().getApplied())) {
       return DigestComparison.IN_TRANSIT;
     }
-    return pair.local().getRefChecksum().equals(pair.remote().getRefChecksum())
+    return pair.local().getApplied().getHeadsCount() == 0
+            || pair.local().getRefChecksum().equals(pair.remote().getRefChecksum())
         ? DigestComparison.EQUAL
         : DigestComparison.DIFFERENT;
   }

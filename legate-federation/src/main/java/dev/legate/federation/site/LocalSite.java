@@ -151,6 +151,11 @@ public final class LocalSite {
     return new CatalogView(cluster.catalog());
   }
 
+  /** A project that is only deleted can be restored, so it is replicated like any other. */
+  public boolean isPurged(long projectId) {
+    return catalog().findProject(projectId).filter(Project::getPurged).isPresent();
+  }
+
   public boolean isDeleted(long projectId) {
     return catalog()
         .findProject(projectId)

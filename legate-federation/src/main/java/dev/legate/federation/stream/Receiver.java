@@ -127,7 +127,7 @@ public final class Receiver {
     return environment.readProject(
         projectId,
         view -> {
-          if (!view.exists() && environment.isDeleted(projectId)) {
+          if (!view.exists() && environment.isPurged(projectId)) {
             // The project was purged here before the sender stored its last acknowledgement.
             return CompletableFuture.completedFuture(
                 DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build());

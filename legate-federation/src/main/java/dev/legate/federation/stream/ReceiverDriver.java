@@ -122,8 +122,8 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
-    return site.isDeleted(projectId);
+  public boolean isPurged(long projectId) {
+    return site.isPurged(projectId);
   }
 
   private void recordProgress(Collection<Long> projectIds) {

@@ -22,5 +22,5 @@ public interface ReceiverEnvironment {
 
   boolean isRecovering();
 
-  boolean isDeleted(long projectId);
+  boolean isPurged(long projectId);
 }

@@ -171,7 +171,7 @@ public final class StreamReceiver implements RecordListener {
   }
 
   private Int32Value storePart(long projectId, RecordPart part) {
-    if (cluster.readStale(projectId, ProjectView::exists) || !site.isDeleted(projectId)) {
+    if (cluster.readStale(projectId, ProjectView::exists) || !site.isPurged(projectId)) {
       commitCommand(
           Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part),
           /* backlog= */ true);

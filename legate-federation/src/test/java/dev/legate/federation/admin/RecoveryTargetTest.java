@@ -54,7 +54,7 @@ class RecoveryTargetTest implements Recovery.Environment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
+  public boolean isPurged(long projectId) {
     return false;
   }
 

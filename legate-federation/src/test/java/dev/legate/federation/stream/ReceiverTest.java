@@ -143,7 +143,7 @@ class ReceiverTest implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
+  public boolean isPurged(long projectId) {
     return false;
   }
 

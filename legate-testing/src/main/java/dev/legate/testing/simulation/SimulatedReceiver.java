@@ -85,7 +85,7 @@ final class SimulatedReceiver implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
+  public boolean isPurged(long projectId) {
     return false;
   }
 

@@ -125,7 +125,7 @@ final class SimulatedRecovery implements Recovery.Environment {
   }
 
   @Override
-  public boolean isDeleted(long projectId) {
+  public boolean isPurged(long projectId) {
     return false;
   }
 

@@ -54,6 +54,13 @@ class MembershipTest {
                       .asLong(-1)
                   == 0);
 
+      String deletedPath = cluster.createProject(user).apiPath("");
+      long deletedId = cluster.primary().api(user).get(deletedPath).path("id").asLong();
+      cluster.primary().api(user).send("DELETE", deletedPath, null).requireSuccess();
+      waitUntil(
+          "the deletion",
+          () -> cluster.primary().api(user).send("GET", deletedPath, null).status() == 404);
+
       cluster.startNode(austin.node(0));
       cluster.primary().runCli(cluster.admin(), "site", "add", "austin").requireSuccess();
       cluster.awaitReady(austin.node(0));
@@ -82,6 +89,14 @@ class MembershipTest {
       assertThat(
               cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess().stdout())
           .contains(" 0 different");
+      // Austin never gets the deleted project, so a recovery must not wait for it.
+      assertThat(
+              cluster
+                  .primary()
+                  .api(cluster.admin())
+                  .post("/api/legate/v1/sites/austin/verify?after=" + (deletedId - 1), null)
+                  .findValuesAsText("result"))
+          .containsExactly("equal");
     }
   }
 

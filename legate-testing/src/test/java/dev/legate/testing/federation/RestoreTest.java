@@ -50,6 +50,10 @@ class RestoreTest {
         TrackedBranch inLaterProject =
             new TrackedBranch(user, cluster.createProject(user), site.name() + "/topic");
         inLaterProject.push(site);
+        TrackedBranch inDeletedProject =
+            new TrackedBranch(user, cluster.createProject(user), site.name() + "/topic");
+        inDeletedProject.push(site);
+        long deletedId = deleteProject(cluster, user, inDeletedProject.project());
         String uploadId = uploadLfsFile(site, user, main.project());
         cluster.awaitConvergence();
 
@@ -85,6 +89,12 @@ class RestoreTest {
 
         verifyMirror(site, user, main.project(), uploadId);
         assertThat(handedOver.getOwner(site)).isEqualTo(liveSite.name());
+        cluster
+            .primary()
+            .api(cluster.admin())
+            .post("/api/legate/v1/deleted-repos/" + deletedId + "/restore", null);
+        cluster.awaitConvergence();
+        inDeletedProject.verifyContent(site);
         branches.addAll(List.of(handedOver, later, inLaterProject));
         branches.forEach(branch -> branch.push(site));
         branches.add(openReview(site, user, main.fork(site.name() + "/restored")));
@@ -231,6 +241,15 @@ class RestoreTest {
     }
     paths.forEach(path ->
         waitUntil("the deletion of " + path, () -> api.send("GET", path, null).status() == 404));
+  }
+
+  /** Returns the project's ID once its deletion has completed. */
+  private static long deleteProject(TestCluster cluster, TestUser user, TestProject project) {
+    RestClient api = cluster.primary().api(user);
+    long id = api.get(project.apiPath("")).path("id").asLong();
+    api.send("DELETE", project.apiPath(""), null).requireSuccess();
+    waitUntil("the deletion", () -> api.send("GET", project.apiPath(""), null).status() == 404);
+    return id;
   }
 
   private static void awaitRecovery(TestSite site, TestUser user) {
