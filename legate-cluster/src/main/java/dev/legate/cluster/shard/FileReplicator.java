@@ -112,8 +112,10 @@ final class FileReplicator {
       answer.failure().ifPresent(failure -> failures.put(answer.node(), failure));
     }
     // A node serves no reads of the shard while it fetches a file that an entry names, and a leader
-    // delays the whole shard. One that takes over twice as long as the majority is not waited for.
-    Deadline lastDeadline = Deadline.after(transfer.elapsed().plusSeconds(1));
+    // delays the whole shard. Waiting for it also slows the uploads to its rate, without which it
+    // would fall ever further behind.
+    Deadline lastDeadline =
+        Deadline.after(transfer.elapsed().plus(context.config().requestTimeout()));
     while (pending.stream().anyMatch(context.consensus().health()::isHealthy)
         && !lastDeadline.isExpired()) {
       Answer answer = answers.poll(HEALTH_CHECK_INTERVAL.toMillis(), MILLISECONDS);
