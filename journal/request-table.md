@@ -89,6 +89,10 @@ These counts come from the code, for stock Git over HTTP. They leave out the bat
 | Commits | 5: evaluate, store the attempt, the owner's command, apply its record, end the attempt | 3: evaluate and store, the owner's command, apply and end |
 | Read barriers | 4 | 1, for the advertisement. A node that lags behind its own commit takes one more at each site. |
 
+The metrics `legate_cluster_batch_commands_sum` and `legate_cluster_read_seconds_count` agree. Over 150 consecutive pushes of stock Git between
+two one-node sites without link delay, less an idle period of the same length, 0.1.0 took 5.29 commands and 3.98 barriers for a push.
+Now it is 3.34 and 1.27. The fractions are at the primary and shrink as the rate grows: acknowledgements, and probably the audit checker.
+
 The first commit makes the attempt durable before it is sent (P6), the second is the write (P1), and the third lets the user read it (P4).
 None can go. Without the first, a copy of the push could be refused in a cut while the original applies at the owner. A client that
 never repeats could replace it with a read barrier, which saves one sync but no round trip inside the site, so there is no such path.

@@ -69,7 +69,7 @@ public interface Federation {
   void initializeProject(long projectId);
 
   /** Moves the personal scopes of a user with write access to this site. Does not block. */
-  void noteUserActivity(long projectId, String login);
+  void recordUserActivity(long projectId, String login);
 
   /**
    * Runs the handler of {@code method} on a node of {@code site} that holds the project.

@@ -204,7 +204,7 @@ public final class FederationNode implements Federation, AutoCloseable {
         monitor.requireOutboxSpace();
       }
     } catch (RefusedException e) {
-      return CommandResult.newBuilder().setSite(site.name()).setRefusal(e.getRefusal()).build();
+      return e.toResult(site.name());
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
     CommandResult result = router.execute(command);
@@ -228,8 +228,8 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public void noteUserActivity(long projectId, String login) {
-    personalScopes.noteUserActivity(projectId, login);
+  public void recordUserActivity(long projectId, String login) {
+    personalScopes.recordUserActivity(projectId, login);
   }
 
   @Override

@@ -117,11 +117,11 @@ public final class Links {
         .orElseThrow(() -> refuseDisconnected(destination, ""));
   }
 
-  /** Returns the refusal of a write to {@code subject}, which may be empty, during a cut. */
   public boolean isReachable(String otherSite) {
     return otherSite.equals(site.name()) || getState(otherSite).connected();
   }
 
+  /** Returns the refusal of a write to {@code subject}, which may be empty, during a cut. */
   public RefusedException refuseDisconnected(String owner, String subject) {
     PeerState link = getState(owner);
     String ownership = subject.isEmpty() ? "" : "%s is owned by %s, and ".formatted(subject, owner);

@@ -78,7 +78,7 @@ public final class PersonalScopes {
   }
 
   /** Starts a claim if one may be due. One that is skipped or fails recurs at the next activity. */
-  public void noteUserActivity(long projectId, String login) {
+  public void recordUserActivity(long projectId, String login) {
     ProjectUser user = new ProjectUser(projectId, login);
     if (recentlyChecked.contains(user)
         || site.topology().listPeers().isEmpty()

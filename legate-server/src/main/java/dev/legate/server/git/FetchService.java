@@ -64,7 +64,7 @@ public final class FetchService {
       ProjectAccess access, ProtocolVersion version, boolean stateless, OutputStream output)
       throws IOException {
     if (access.has(Permission.WRITE) && !access.principal().isDeployKey()) {
-      federation.noteUserActivity(access.projectId(), access.principal().login());
+      federation.recordUserActivity(access.projectId(), access.principal().login());
     }
     if (version == ProtocolVersion.V2) {
       FetchAdvertiser.writeV2Capabilities(output);

@@ -133,7 +133,7 @@ public final class PushService {
     }
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     if (!access.principal().isDeployKey()) {
-      federation.noteUserActivity(access.projectId(), access.principal().login());
+      federation.recordUserActivity(access.projectId(), access.principal().login());
     }
     report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));
     report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
