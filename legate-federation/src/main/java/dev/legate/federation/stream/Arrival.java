@@ -40,7 +40,11 @@ final class Arrival {
   /** The steps that have yet to commit. */
   final Deque<Step> steps;
 
+  final String sender;
   final long catalogVersion;
+
+  /** The highest that this node knew of when the request arrived. */
+  int senderIncarnation;
 
   /** What this node must have applied before it plans the next step. */
   VersionVector after;
@@ -51,14 +55,16 @@ final class Arrival {
   /** From a linearizable read that ended after the last commit of a step. */
   Optional<DeliveryResult> confirmedPosition = Optional.empty();
 
-  private Arrival(List<Step> steps, VersionVector after, long catalogVersion) {
+  private Arrival(String sender, List<Step> steps, VersionVector after, long catalogVersion) {
+    this.sender = sender;
     this.steps = new ArrayDeque<>(steps);
     this.after = after;
     this.catalogVersion = catalogVersion;
   }
 
-  static Arrival ofCommand(Command command) {
+  static Arrival ofCommand(String sender, Command command) {
     return new Arrival(
+        sender,
         List.of(new Step(command.toBuilder().clearCatalogVersion().build(), Optional.empty())),
         VersionVector.getDefaultInstance(),
         command.getCatalogVersion());
@@ -92,7 +98,7 @@ final class Arrival {
       }
       steps.add(new Step(command.build(), Optional.of(header).filter(_ -> !delivery.getEarly())));
     }
-    return new Arrival(steps, delivery.getAfter(), catalogVersion);
+    return new Arrival(sender, steps, delivery.getAfter(), catalogVersion);
   }
 
   List<ObjectPayload> listPayloads() {

@@ -192,6 +192,7 @@ public final class EarlyDelivery {
   private CommandResult receive(String sender, long projectId, Command received) {
     site.requireWritable();
     receiver.commitCommand(
+        sender,
         Command.newBuilder()
             .setProjectId(projectId)
             .setCatalogVersion(received.getCatalogVersion())

@@ -77,9 +77,12 @@ public final class Receiver {
   }
 
   /** Like {@link #receiveDelivery}, for a command that is not ordered with a stream. */
-  public CompletableFuture<DeliveryResult> receiveCommand(Command command, boolean backlog) {
+  public CompletableFuture<DeliveryResult> receiveCommand(
+      String sender, Command command, boolean backlog) {
     return admitArrival(
-        new QueueKey(command.getProjectId(), backlog), Arrival.ofCommand(command), List.of());
+        new QueueKey(command.getProjectId(), backlog),
+        Arrival.ofCommand(sender, command),
+        List.of());
   }
 
   /** Reports that the project, the catalog or the time may have advanced. */
@@ -139,7 +142,7 @@ public final class Receiver {
           // agrees.
           Command command =
               Command.newBuilder().setProjectId(projectId).setAcknowledge(acknowledge).build();
-          return receiveCommand(command, /* backlog= */ false)
+          return receiveCommand(sender, command, /* backlog= */ false)
               .thenCompose(result ->
                   result.hasRefusal()
                       ? CompletableFuture.completedFuture(result)
@@ -149,6 +152,7 @@ public final class Receiver {
 
   private CompletableFuture<DeliveryResult> admitArrival(
       QueueKey key, Arrival arrival, List<StoredFile> filesInFlight) {
+    arrival.senderIncarnation = environment.getIncarnation(arrival.sender);
     List<ObjectPayload> payloads = arrival.listPayloads();
     if (payloads.isEmpty()) {
       readPosition(key, arrival, position -> arrival.answer(position.toBuilder()));
@@ -244,6 +248,13 @@ public final class Receiver {
 
   /** Returns false if {@code arrival} must keep waiting. */
   private boolean tryAdvance(QueueKey key, Arrival arrival, CommitPlan plan, long maxCostBytes) {
+    if (environment.getIncarnation(arrival.sender) > arrival.senderIncarnation) {
+      // The sender's recovery may already have asked which of its records this site has.
+      arrival.result.completeExceptionally(
+          new RefusedException(
+              Code.FORBIDDEN, arrival.sender + " was restored while its request waited"));
+      return true;
+    }
     arrival.steps.removeIf(step -> step.isCoveredBy(plan.received()));
     if (arrival.steps.isEmpty()) {
       arrival.answer(DeliveryResult.newBuilder().setApplied(plan.received()));

@@ -117,6 +117,11 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
+  public int getIncarnation(String peer) {
+    return site.getIncarnation(peer);
+  }
+
+  @Override
   public boolean isRecovering() {
     return site.isRecovering();
   }

@@ -20,6 +20,9 @@ public interface ReceiverEnvironment {
   /** Returns a command with the time, and the site's incarnation and catalog version. */
   Command.Builder newCommand(long projectId);
 
+  /** Returns the highest incarnation that {@code peer} has announced. */
+  int getIncarnation(String peer);
+
   boolean isRecovering();
 
   boolean isPurged(long projectId);

@@ -92,7 +92,7 @@ public final class StreamReceiver implements RecordListener {
     transport.register(
         STORE_PART,
         Callers.PEERS_AND_RETIRED_SITES,
-        (_, projectId, part) -> storePart(projectId, part));
+        (sender, projectId, part) -> storePart(sender, projectId, part));
     transport.register(
         DELIVER,
         Callers.PEERS_AND_RETIRED_SITES,
@@ -112,10 +112,11 @@ public final class StreamReceiver implements RecordListener {
   }
 
   /** Commits a peer's command once its objects are durable here, or throws the refusal. */
-  void commitCommand(Command.Builder command, boolean backlog) {
+  void commitCommand(String sender, Command.Builder command, boolean backlog) {
     DeliveryResult result =
         runRequest(
-            command.getProjectId(), receiver -> receiver.receiveCommand(command.build(), backlog));
+            command.getProjectId(),
+            receiver -> receiver.receiveCommand(sender, command.build(), backlog));
     if (result.hasRefusal()) {
       throw new RefusedException(result.getRefusal());
     }
@@ -170,9 +171,10 @@ public final class StreamReceiver implements RecordListener {
     return answer.build();
   }
 
-  private Int32Value storePart(long projectId, RecordPart part) {
+  private Int32Value storePart(String sender, long projectId, RecordPart part) {
     if (cluster.readStale(projectId, ProjectView::exists) || !site.isPurged(projectId)) {
       commitCommand(
+          sender,
           Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part),
           /* backlog= */ true);
     }
@@ -185,11 +187,11 @@ public final class StreamReceiver implements RecordListener {
       throw new RefusedException(
           Code.FORBIDDEN, "the primary accepts a snapshot only after it was restored");
     }
-    SnapshotBatch.decode(batch, delivery -> installSnapshotChunk(projectId, delivery));
+    SnapshotBatch.decode(batch, delivery -> installSnapshotChunk(sender, projectId, delivery));
     return Empty.getDefaultInstance();
   }
 
-  private void installSnapshotChunk(long projectId, SnapshotDelivery delivery) {
+  private void installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {
     Command.Builder command =
         Command.newBuilder()
             .setProjectId(projectId)
@@ -198,6 +200,6 @@ public final class StreamReceiver implements RecordListener {
     if (delivery.getObjects().getSerializedSize() > 0) {
       command.setObjects(delivery.getObjects());
     }
-    commitCommand(command, /* backlog= */ true);
+    commitCommand(sender, command, /* backlog= */ true);
   }
 }

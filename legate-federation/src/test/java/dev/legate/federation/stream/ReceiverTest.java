@@ -39,6 +39,7 @@ class ReceiverTest implements ReceiverEnvironment {
   private final Set<StoredFile> missingFiles = new HashSet<>();
   private final Set<Long> unreadableProjectIds = new HashSet<>();
   private final List<Integer> commitSizes = new ArrayList<>();
+  private int senderIncarnation;
 
   @Example
   void commitsAllReadyProjectsTogetherWhileOthersWaitOrFail() {
@@ -83,6 +84,20 @@ class ReceiverTest implements ReceiverEnvironment {
     assertThat(result.resultNow().getRefusal().getCode()).isEqualTo(Code.STREAM_GAP);
     assertThat(result.resultNow().getApplied()).isEqualTo(expected);
     assertThat(receiver.isWaiting(1)).isFalse();
+  }
+
+  @Example
+  void dropsWaitingDeliveryOnceItsSenderIsRestored() {
+    Delivery.Builder first = writeRecords(1, 1);
+    var waiting = receive(1, writeRecords(1, 1));
+    runEffects();
+
+    senderIncarnation++;
+    var _ = receive(1, first);
+    runEffects();
+
+    assertThat(waiting).isCompletedExceptionally();
+    assertThat(site.readLog(1).getApplied()).isEqualTo(first.getSenderApplied());
   }
 
   @Example
@@ -135,6 +150,11 @@ class ReceiverTest implements ReceiverEnvironment {
   @Override
   public Command.Builder newCommand(long projectId) {
     return Command.newBuilder().setProjectId(projectId);
+  }
+
+  @Override
+  public int getIncarnation(String peer) {
+    return senderIncarnation;
   }
 
   @Override

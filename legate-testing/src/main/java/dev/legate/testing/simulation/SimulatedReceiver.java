@@ -80,6 +80,11 @@ final class SimulatedReceiver implements ReceiverEnvironment {
   }
 
   @Override
+  public int getIncarnation(String peer) {
+    return site.getIncarnation(installation.getSite(peer));
+  }
+
+  @Override
   public boolean isRecovering() {
     return site.isRecovering();
   }

@@ -142,6 +142,7 @@ final class SimulatedStream implements Replicator.Environment {
           nodes
               .get()
               .receiveCommand(
+                  sender.name(),
                   Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part).build(),
                   /* backlog= */ true)
               .thenApply(
