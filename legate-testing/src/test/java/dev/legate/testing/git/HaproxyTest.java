@@ -3,6 +3,7 @@ package dev.legate.testing.git;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.StockGit;
@@ -17,10 +18,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,17 +66,11 @@ class HaproxyTest {
   void reachesLiveNodesWhileNoneIsReady() throws IOException {
     AtomicInteger probeCount = new AtomicInteger();
     HttpServer node =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext(
-        "/",
-        exchange -> {
+        startFakeNode(exchange -> {
           String path = exchange.getRequestURI().getPath();
           probeCount.addAndGet(path.equals("/readyz") ? 1 : 0);
-          exchange.sendResponseHeaders(
-              Map.of("/healthz", 200, "/readyz", 503).getOrDefault(path, 418), -1);
-          exchange.close();
+          return Map.of("/healthz", 200, "/readyz", 503).getOrDefault(path, 418);
         });
-    node.start();
     try (var haproxy =
         new ExampleHaproxy(proxyDirectory, site, _ -> "127.0.0.1:" + node.getAddress().getPort())) {
       haproxy.configureRemote(git, user, project);
@@ -82,6 +80,31 @@ class HaproxyTest {
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> git.tryRun("ls-remote", "origin").stderr().contains("error: 418"));
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void sharesConnectionsToNodesBetweenGitCommands() throws IOException {
+    List<Integer> sourcePorts = new CopyOnWriteArrayList<>();
+    HttpServer node =
+        startFakeNode(exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith("/info/refs")) {
+            sourcePorts.add(exchange.getRemoteAddress().getPort());
+            return 404;
+          }
+          return 200;
+        });
+    try (var haproxy =
+        new ExampleHaproxy(proxyDirectory, site, _ -> "127.0.0.1:" + node.getAddress().getPort())) {
+      haproxy.configureRemote(git, user, project);
+
+      for (int count = 0; count < 20; count++) {
+        assertThat(git.tryRun("ls-remote", "origin").stderr()).contains("not found");
+      }
+
+      assertThat(Set.copyOf(sourcePorts)).hasSizeLessThan(sourcePorts.size());
     } finally {
       node.stop(0);
     }
@@ -196,5 +219,19 @@ class HaproxyTest {
       assertThat(proxy.countPushes()).isEqualTo(2);
       assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/topic");
     }
+  }
+
+  private static HttpServer startFakeNode(ToIntFunction<HttpExchange> computeStatus)
+      throws IOException {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(computeStatus.applyAsInt(exchange), -1);
+          exchange.close();
+        });
+    node.start();
+    return node;
   }
 }
