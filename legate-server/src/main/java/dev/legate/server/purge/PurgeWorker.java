@@ -106,15 +106,21 @@ public final class PurgeWorker implements AutoCloseable {
       return;
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
-    replaceRevisions(projectId, ids);
-    objects
-        .planPurge(ids)
-        .map(plan -> Command.newBuilder().setProjectId(projectId).setPruneObjects(plan).build())
-        // A refusal means that the log has changed, which makes another attempt due.
-        .ifPresent(cluster::submit);
-    lastAttemptByProject.put(
-        projectId,
-        new Attempt(ids, log, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
+    LogState handledLog = LogState.getDefaultInstance();
+    try {
+      replaceRevisions(projectId, ids);
+      objects
+          .planPurge(ids)
+          .map(plan -> Command.newBuilder().setProjectId(projectId).setPruneObjects(plan).build())
+          // A refusal means that the log has changed, which makes another attempt due.
+          .ifPresent(cluster::submit);
+      handledLog = log;
+    } finally {
+      lastAttemptByProject.put(
+          projectId,
+          new Attempt(
+              ids, handledLog, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
+    }
   }
 
   private void replaceRevisions(long projectId, Set<ObjectId> ids) throws IOException {

@@ -9,6 +9,8 @@ import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -107,9 +109,20 @@ class BranchRedirectTest {
   @Test
   void settingAppliesDuringACutButNotToProtectedOrOwnedNames() {
     api.put(fixture.project.apiPath("/branches/stable/protection"), Map.of());
+    TestProject shared = new TestProject("org-" + fixture.asha.login(), "shared");
+    TestUser owner = fixture.cluster.admin();
+    RestClient ownerApi = fixture.replica.api(owner);
+    ownerApi.post(
+        "/api/v3/admin/organizations", Map.of("login", shared.owner(), "admin", owner.login()));
+    ownerApi.post("/api/v3/orgs/" + shared.owner() + "/repos", Map.of("name", shared.name()));
+    String sharedUrl = fixture.replica.remoteUrl(owner, shared);
+    git.run("push", sharedUrl, "main");
     fixture.cluster.cutLinkAndAwaitDetection();
     api.put("/api/legate/v1/user/push-redirect", null);
+    ownerApi.put("/api/legate/v1/orgs/" + shared.owner() + "/push-redirect", null);
 
+    assertThat(git.run("push", sharedUrl, "main:frankfurt/x").stderr())
+        .contains("-> bangalore/frankfurt/x");
     git.tryRun("push", "origin", "main:topic", "main:stable", "main:bangalore/own");
 
     assertThat(git.listRemoteRefs("origin"))

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,27 @@ class MergeQueueTest {
         second, "attention", "in the merge queue, the required status ci reports failure");
     reportStatus(fixture.primary, rebuiltId, "success");
     awaitEmptyQueue(rebuiltId);
+  }
+
+  @Test
+  void replicasWebhookAnnouncesTheQueueBranch() throws IOException {
+    try (WebhookReceiver ci = new WebhookReceiver()) {
+      fixture
+          .replica
+          .api(fixture.asha)
+          .post(
+              fixture.project.apiPath("/hooks"),
+              Map.of("config", Map.of("url", ci.getUrl(), "secret", "secret")));
+      int number = enqueueReview(fixture.replica, "one", "merge");
+      String commitId = awaitQueueCommit(number, "one");
+      String ref =
+          "refs/heads/%spr-%d-%s"
+              .formatted(QUEUE_PREFIX, number, fixture.git.resolveRevision("main"));
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() -> assertThat(ci.listPushedIds(ref)).containsExactly(commitId));
+    }
   }
 
   @Test
