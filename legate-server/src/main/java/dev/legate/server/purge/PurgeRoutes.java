@@ -72,6 +72,7 @@ public final class PurgeRoutes {
         purges.listPurges(projectId).stream()
             .anyMatch(purge -> purge.getObjectId().equals(id.name()));
     if (!repeated || hasObject(projectId, id.name())) {
+      request.task().getWorkingSet().assumeStreaming();
       requirePurgeable(projectId, id);
     }
     Purge purge =

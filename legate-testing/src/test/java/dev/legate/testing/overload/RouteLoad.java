@@ -104,8 +104,7 @@ final class RouteLoad {
               .allMatch(member -> cluster.process(member).isRunning());
         }
       } catch (RestException e) {
-        failures.add(
-            "%s lacks a resource: %s".formatted(RouteCases.describeRoute(route), e.getMessage()));
+        replies.add(new Reply(e.status(), "A resource was not created: " + e.getMessage()));
       }
     }
     replies.stream()

@@ -27,10 +27,10 @@
   order: 4
 - routes: /recovery$
   sites: [bangalore]
-  order: 5
+  order: 6
 - routes: /retire$
   body: {confirm: bangalore}
-  order: 6
+  order: 7
 - routes: /project-moves$
   body: {project_id: $project.id, shard: 1}
 - routes: /backups/.*/files/
@@ -141,6 +141,12 @@
     query: >-
       { repository(owner: "large", name: "project") { pullRequests(first: 100) { nodes {
       body comments(first: 100) { nodes { body } } reviews(first: 100) { nodes { body } } } } } }
+- routes: ^PUT .*/purges/
+  requires: [secret, targetDeletion]
+  order: 4
+- routes: /purges/
+  parameters: {sha: [536aca34dbae6b2b8af26bebdcba83543c9546f0]} # The blob of the resource "secret".
+  order: 5
 - routes: /git/blobs/
   parameters: {sha: [$content]}
 - routes: /git/tags/
@@ -189,7 +195,8 @@
   parameters: {number: [$newReview.number], id: [$suggestion.id]}
   body: {comment_ids: [$suggestion.id], expected_body: $suggestion.body}
 - routes: ^POST .*/pulls$
-  body: {head: commits, source: commits, base: markup, target: paths}
+  body: {head: commits, source: commits, base: $unique-target, target: paths}
+  requires: [target]
 - routes: /search/|v1/reviews$|^GET (/\{owner}/\{repo})?/pulls$
   query: q=lorem
 - routes: /revisions/

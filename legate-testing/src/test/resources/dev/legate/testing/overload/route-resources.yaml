@@ -72,6 +72,12 @@ file:
   request: PUT /api/v3/repos/large/project/contents/new-file
   body: {message: Add a file, content: YQ==, branch: $unique-target}
   requires: [target]
+secret:
+  request: PUT /api/v3/repos/large/project/contents/secret
+  body: {message: Add a secret, content: c2VjcmV0, branch: $unique-target}
+  requires: [target]
+targetDeletion:
+  request: DELETE /api/v3/repos/large/project/git/refs/heads/$unique-target
 newReview:
   request: POST /api/v3/repos/large/project/pulls
   body: {title: a, head: $unique, base: $unique-target}
