@@ -10,6 +10,7 @@ all handlers found these other scans.
 | A merge loaded all statuses of the head | It streams them from the newest until each requirement is decided, at most 10,000. |
 | Trimming held 2,000 records of any size | A stage stops at 8 MiB. |
 | Purging listed all reviews; a snapshot listed all old keys and all reviews | Both delete in steps, and each chunk indexes its own rows. |
+| Deleting a team or a membership removed all its grants | A command removes about 1,000 and returns the next step, which the caller runs. The team or membership goes last, so an interrupted deletion is visible and can be repeated. |
 | A project's change rewrote a row for each grant; a review's row grew with each voter | Both counts have limits. |
 
 Limits multiply: 500 commits of a stack can each match reviews of 200 KB. Instead of an index for each such product, `LimitedReader`
