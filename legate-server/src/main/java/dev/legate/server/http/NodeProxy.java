@@ -89,18 +89,24 @@ final class NodeProxy {
     proxiedRequests.increment();
     boolean isDownload = !route.isWrite() || route.path().endsWith("git-upload-pack");
     ProxyExchange exchange = new ProxyExchange(request, isDownload, idleTimeout);
+    ProjectHolders.Forwarder forwarder =
+        new ProjectHolders.Forwarder() {
+          @Override
+          public boolean tryForward(String node) throws IOException {
+            return trySend(node, exchange, route);
+          }
+
+          @Override
+          public boolean hasConsumedRequest() {
+            return exchange.hasReadBody();
+          }
+        };
     // Only fetches avoid the leader: it saves a write one hop, and has the caches of pages warm.
-    if (ProjectHolders.forwardUnlessLocal(
+    return ProjectHolders.forwardUnlessLocal(
         cluster,
         request.access(),
         node -> isGit && !isPush ? getPool(node).getActiveCount() : 0,
-        node -> tryForward(node, exchange, route))) {
-      return true;
-    }
-    if (exchange.hasReadBody() && !tryForward(cluster.nodeName(), exchange, route)) {
-      throw ProjectHolders.createOutageRefusal(request.access());
-    }
-    return exchange.hasReadBody();
+        forwarder);
   }
 
   /** A load balancer sends a project's pushes to the first node of the latest header. */
@@ -115,7 +121,7 @@ final class NodeProxy {
   }
 
   /** Returns false, with the request unexecuted, if {@code node} does not take it. */
-  private boolean tryForward(String node, ProxyExchange exchange, Route route) throws IOException {
+  private boolean trySend(String node, ProxyExchange exchange, Route route) throws IOException {
     ProxyStreamPool pool = getPool(node);
     Optional<RpcStream<ProxyRequestPart, ProxyResponsePart>> stream = pool.tryAcquireStream();
     if (stream.isEmpty()) {

@@ -24,6 +24,14 @@ public final class ProjectHolders {
   public interface Forwarder {
     /** Returns false, with the request unexecuted, if {@code node} does not take it. */
     boolean tryForward(String node) throws IOException;
+
+    /**
+     * Returns whether a failed attempt has read the request, so that even this node must get it by
+     * a forward.
+     */
+    default boolean hasConsumedRequest() {
+      return false;
+    }
   }
 
   private ProjectHolders() {}
@@ -37,9 +45,11 @@ public final class ProjectHolders {
       SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
       throws IOException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
-    while (!cluster.isLocal(access.projectId())) {
+    while (forwarder.hasConsumedRequest() || !cluster.isLocal(access.projectId())) {
       List<String> candidates = new ArrayList<>(cluster.locate(access.projectId()).nodes());
-      candidates.remove(cluster.nodeName());
+      if (!forwarder.hasConsumedRequest()) {
+        candidates.remove(cluster.nodeName());
+      }
       while (!candidates.isEmpty()) {
         String node =
             Collections.min(
@@ -52,15 +62,11 @@ public final class ProjectHolders {
         }
       }
       if (deadline.isExpired()) {
-        throw createOutageRefusal(access);
+        throw new RefusedException(
+            Code.UNAVAILABLE, "no node that holds %s is available".formatted(access.fullName()));
       }
       Uninterruptibles.sleepUninterruptibly(SEARCH_INTERVAL);
     }
     return false;
-  }
-
-  static RefusedException createOutageRefusal(ProjectAccess access) {
-    return new RefusedException(
-        Code.UNAVAILABLE, "no node that holds %s is available".formatted(access.fullName()));
   }
 }
