@@ -53,7 +53,7 @@ final class Replica implements AutoCloseable {
   private volatile @Nullable ConsensusGroup group;
   private volatile boolean caughtUp;
   private volatile boolean leading;
-  private volatile long overdueIndex = LogPosition.NONE.index();
+  private volatile boolean lagging;
   private volatile Optional<String> lastFailure = Optional.empty();
   private Duration reopenDelay = Duration.ZERO;
   private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
@@ -119,7 +119,7 @@ final class Replica implements AutoCloseable {
         // Until its inclusion commits, the shard cannot do without another member.
         && !isExcluded()
         && !downloads.isBlockingApplier()
-        && (leading || applier.getAppliedPosition().index() >= overdueIndex);
+        && (leading || !lagging);
   }
 
   private boolean isExcluded() {
@@ -140,10 +140,9 @@ final class Replica implements AutoCloseable {
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
     Predicate<LogPosition> isCovered = position -> ShardApplier.covers(position, leader);
-    if (!applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)))) {
-      // Later requests go to other replicas until this one has applied the entry.
-      overdueIndex = leader.getCommitIndex();
-    }
+    // Later requests go to other replicas until a read, such as the supervisor's, is fast again.
+    lagging =
+        !applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)));
     boolean covered = applier.waitUntil(isCovered, deadline);
     if (covered && !caughtUp && (group != null || shardId == SiteCluster.METADATA_SHARD_ID)) {
       caughtUp = true;
@@ -165,7 +164,7 @@ final class Replica implements AutoCloseable {
       if (current != null) {
         superviseGroup(current);
         reopenDelay = caughtUp ? Duration.ZERO : reopenDelay;
-        current.awaitChange(leading, caughtUp ? IDLE_SUPERVISION_INTERVAL : SUPERVISION_INTERVAL);
+        current.awaitChange(leading, caughtUp && !lagging ? IDLE_SUPERVISION_INTERVAL : SUPERVISION_INTERVAL);
       } else if (directory.exists()) {
         Thread.sleep(reopenDelay);
         reopenDelay =
@@ -222,7 +221,7 @@ final class Replica implements AutoCloseable {
     if (shardId == SiteCluster.METADATA_SHARD_ID && isOutsideMembership()) {
       closeGroup();
       directory.delete();
-    } else if (!caughtUp && client.findLeader().isPresent()) {
+    } else if ((!caughtUp || lagging) && client.findLeader().isPresent()) {
       Deadline deadline = Deadline.after(LEADER_TIMEOUT);
       client.confirmLeader(deadline).ifPresent(leader -> waitUntilCaughtUp(leader, deadline));
     }
