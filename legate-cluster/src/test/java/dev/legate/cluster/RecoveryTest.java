@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -333,12 +334,12 @@ class RecoveryTest {
     site.stop("a", "b");
     site.saveDisk("a");
     site.saveDisk("b");
-    Map<String, Long> savedGenerations =
-        Map.of("a", readGenerations("a").getOwn(), "b", readGenerations("b").getOwn());
+    Map<String, StoredGenerations> savedGenerations =
+        Map.of("a", readGenerations("a"), "b", readGenerations("b"));
     site.start("a", "b");
     site.awaitReady("a", "b");
     savedGenerations.forEach((node, saved) ->
-        TestSite.waitUntil(() -> readGenerations("c").getWitnessedOrDefault(node, 0) > saved));
+        TestSite.waitUntil(() -> provesOldInEveryShard(readGenerations("c"), node, saved)));
     writeOnlyToAAndBThenStop();
     Path currentDisk = Files.move(site.getDataDirectory("a"), directory.resolve("current-disk"));
     site.rollBackDisk("a");
@@ -346,10 +347,18 @@ class RecoveryTest {
     return currentDisk;
   }
 
-  private Generations readGenerations(String node) throws IOException {
+  private static boolean provesOldInEveryShard(
+      StoredGenerations witness, String node, StoredGenerations saved) {
+    Generations none = Generations.getDefaultInstance();
+    return IntStream.of(SiteCluster.METADATA_SHARD_ID, 1)
+        .allMatch(id ->
+            witness.getGroupsOrDefault(id, none).getWitnessedOrDefault(node, 0)
+                > saved.getGroupsOrDefault(id, none).getOwn());
+  }
+
+  private StoredGenerations readGenerations(String node) throws IOException {
     Path file = site.getDataDirectory(node).resolve("raft/generations");
-    return StoredGenerations.parseFrom(Files.readAllBytes(file))
-        .getGroupsOrDefault(1, Generations.getDefaultInstance());
+    return StoredGenerations.parseFrom(Files.readAllBytes(file));
   }
 
   private void writeOnlyToAAndBThenStop() {

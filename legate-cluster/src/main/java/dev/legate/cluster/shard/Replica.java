@@ -164,7 +164,8 @@ final class Replica implements AutoCloseable {
       if (current != null) {
         superviseGroup(current);
         reopenDelay = caughtUp ? Duration.ZERO : reopenDelay;
-        current.awaitChange(leading, caughtUp && !lagging ? IDLE_SUPERVISION_INTERVAL : SUPERVISION_INTERVAL);
+        current.awaitChange(
+            leading, caughtUp && !lagging ? IDLE_SUPERVISION_INTERVAL : SUPERVISION_INTERVAL);
       } else if (directory.exists()) {
         Thread.sleep(reopenDelay);
         reopenDelay =
