@@ -154,6 +154,10 @@ public final class RepeatSimulation {
   private void requireAnswer(SimulatedRequest copy) {
     for (int step = 0; step < MAX_HEALED_STEP_COUNT && !copy.isFinished(); step++) {
       network.deliverMessage();
+      // An answer waits for the backlog, which can be longer than these steps deliver at random.
+      if (step == MAX_HEALED_STEP_COUNT / 2) {
+        installation.drainStreams();
+      }
       if (step % 10 == 0) {
         deliverRecords(
             new SimulatedNetwork.Route(
