@@ -58,7 +58,12 @@ public sealed interface Effect {
    * Adds the objects that the peer lacks to the payload at {@code position}, and ends with {@link
    * Reply.Built}.
    */
-  record BuildClosure(long projectId, long position, ObjectPayload payload, MissingContent missing)
+  record BuildClosure(
+      long projectId,
+      long position,
+      ObjectPayload payload,
+      MissingContent missing,
+      long maxLaterBytes)
       implements Effect {}
 
   /** Commits the peer's positions by project ID, and ends with {@link Reply.Done}. */

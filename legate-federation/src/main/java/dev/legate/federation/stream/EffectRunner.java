@@ -122,7 +122,8 @@ final class EffectRunner implements AutoCloseable {
           build.payload(),
           build.missing(),
           cluster.readStale(
-              build.projectId(), view -> Payloads.listLaterTips(view.log(), build.position())));
+              build.projectId(),
+              view -> Payloads.listLaterTips(view.log(), build.position(), build.maxLaterBytes())));
     } finally {
       closureSlots.release();
     }

@@ -26,9 +26,6 @@ public final class Payloads {
   /** Any branches share most of a project's history, so further ones save few bytes. */
   private static final int MAX_BRANCH_TIP_COUNT = 1000;
 
-  /** The records that share one closure, by the size with which they were first sent. */
-  private static final long MAX_CLOSURE_BYTES = 256 << 20;
-
   private static final int MAX_CLOSURE_TIP_COUNT = 50_000;
 
   private Payloads() {}
@@ -65,7 +62,7 @@ public final class Payloads {
    * Returns the tips of the consecutive records after {@code position} whose payloads hold no Git
    * objects. A peer that lacks the objects of one such record usually lacks those of the next too.
    */
-  static List<ByteString> listLaterTips(LogView log, long position) {
+  static List<ByteString> listLaterTips(LogView log, long position, long maxBytes) {
     List<ByteString> tips = new ArrayList<>();
     AtomicLong totalBytes = new AtomicLong();
     log.scan(
@@ -75,7 +72,7 @@ public final class Payloads {
           if (payload.getObjectsCount() > 0
               || payload.getFilesList().stream()
                   .anyMatch(file -> file.getKind() == StoredFile.Kind.PACK)
-              || totalBytes.addAndGet(logged.transferBytes()) > MAX_CLOSURE_BYTES) {
+              || totalBytes.addAndGet(logged.transferBytes()) > maxBytes) {
             return false;
           }
           tips.addAll(payload.getRequiredIdsList());

@@ -38,6 +38,14 @@ final class ProjectStream {
   /** A larger record, such as an import, is backlog from the start. */
   private static final long MAX_LIVE_BYTES = 64 << 20;
 
+  /**
+   * The records that share a closure, by the size with which they were first sent. It doubles with
+   * each closure, because a new leader builds another pack and loses the transfer in progress.
+   */
+  private static final long FIRST_CLOSURE_BYTES = 2 << 20;
+
+  private static final long MAX_CLOSURE_BYTES = 256 << 20;
+
   /** What the next request of a stream must wait for. */
   enum Demand {
     /** There is no request until the next event. */
@@ -79,6 +87,7 @@ final class ProjectStream {
   private int attempt;
   private int inFlightCount;
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private long closureBytes = FIRST_CLOSURE_BYTES;
   private long retryMillis;
 
   private long urgentPosition;
@@ -302,9 +311,13 @@ final class ProjectStream {
                       projectId,
                       unapplied.get().position(),
                       getPayload(log, unapplied.get()),
-                      result.getMissing()),
+                      result.getMissing(),
+                      closureBytes),
                   Reply.Built.class,
-                  built -> repairs = Map.of(unapplied.get().position(), built.payload())));
+                  built -> {
+                    repairs = Map.of(unapplied.get().position(), built.payload());
+                    closureBytes = Math.min(2 * closureBytes, MAX_CLOSURE_BYTES);
+                  }));
     } else {
       fail(refusal.getMessage());
     }

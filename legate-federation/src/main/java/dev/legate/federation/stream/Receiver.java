@@ -44,6 +44,9 @@ public final class Receiver {
   /** The last command of a commit may exceed this. */
   private static final int MAX_COMMIT_COST_BYTES = 96 << 10;
 
+  /** A recovering site has no local writes that could wait behind a commit. */
+  private static final int MAX_RECOVERY_COMMIT_COST_BYTES = 1 << 20;
+
   private record QueueKey(long projectId, boolean backlog) {}
 
   private final ReceiverEnvironment environment;
@@ -54,6 +57,9 @@ public final class Receiver {
   private final SequencedSet<QueueKey> changedBacklog = new LinkedHashSet<>();
   private final List<ReceiverEffect> effects = new ArrayList<>();
   private long nowMillis;
+
+  /** As of the latest delivery. */
+  private boolean recovering;
 
   /** A delivery whose dependencies do not arrive within {@code waitTimeout} is refused. */
   public Receiver(ReceiverEnvironment environment, Duration waitTimeout) {
@@ -112,13 +118,14 @@ public final class Receiver {
 
   private CompletableFuture<DeliveryResult> checkHistory(
       String sender, long projectId, Delivery delivery) {
+    recovering = environment.isRecovering();
     Acknowledge acknowledge =
         Acknowledge.newBuilder()
             .setPeer(sender)
             .setApplied(delivery.getSenderApplied())
-            .setRecovering(environment.isRecovering())
+            .setRecovering(recovering)
             .build();
-    if (delivery.getEarly() && acknowledge.getRecovering()) {
+    if (delivery.getEarly() && recovering) {
       throw new RefusedException(Code.UNAVAILABLE, "a recovering site applies no record early");
     }
     Supplier<CompletableFuture<DeliveryResult>> admission =
@@ -192,7 +199,7 @@ public final class Receiver {
   /** Takes queues from {@code changed} until a commit is full. */
   private void startCommit(SequencedSet<QueueKey> changed) {
     Map<QueueKey, CommitPlan> plans = new LinkedHashMap<>();
-    long remainingBytes = MAX_COMMIT_COST_BYTES;
+    long remainingBytes = recovering ? MAX_RECOVERY_COMMIT_COST_BYTES : MAX_COMMIT_COST_BYTES;
     while (!changed.isEmpty() && remainingBytes > 0) {
       QueueKey key = changed.removeFirst();
       Optional<CommitPlan> plan = tryPlan(key, remainingBytes);

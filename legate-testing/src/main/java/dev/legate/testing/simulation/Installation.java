@@ -278,7 +278,7 @@ final class Installation {
   }
 
   /** Runs healthy links until nothing is left to send. */
-  private void drainStreams() {
+  void drainStreams() {
     boolean progressed = true;
     while (progressed) {
       progressed = false;
