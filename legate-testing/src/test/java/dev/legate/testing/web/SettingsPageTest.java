@@ -120,7 +120,7 @@ class SettingsPageTest {
     assertThat(page.locator(".item-list")).containsText("laptop SHA256:");
 
     submitForm(page, "Remove");
-    assertThat(page.locator(".item-list")).hasText("You have no SSH keys.");
+    assertThat(page.locator(".item-list")).hasText("No key has been added.");
   }
 
   @Test
