@@ -56,6 +56,12 @@ final class HistoryBuilder {
         new Fault(Fault.Kind.PAUSE_NODE, "node", startNanos, ++nowNanos, List.of(servingSite)));
   }
 
+  void duringPause(String node, Runnable addOperations) {
+    long startNanos = ++nowNanos;
+    addOperations.run();
+    faults.add(new Fault(Fault.Kind.FREEZE_NODE, node, startNanos, ++nowNanos));
+  }
+
   /** Appends to the final state. */
   void apply(RefChange... changes) {
     for (RefChange change : changes) {

@@ -412,6 +412,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void onlyAPausedNodeOfItsOwnSiteMayApplyAnAttemptAfterARefusedRepeat() {
+    openReview(
+        REPLICA, 1, new ProjectState.Comment(1, PRIMARY), new ProjectState.Comment(2, REPLICA));
+    for (String pausedSite : List.of(PRIMARY, REPLICA)) {
+      Comment comment = new Comment(1, pausedSite, 0);
+      history.duringPause(pausedSite + "-1", () -> history.add(REPLICA, comment, Outcome.UNKNOWN));
+      history.add(REPLICA, comment, Outcome.REFUSED);
+    }
+
+    assertViolations("P6: A comment took effect, but its repeat was refused");
+  }
+
+  @Test
   void detectsMergeAfterFailingStatus() {
     history.acknowledge(PRIMARY, new ReportStatus(1, /* successful= */ false));
     mergeDuringCut(PRIMARY, PRIMARY);
