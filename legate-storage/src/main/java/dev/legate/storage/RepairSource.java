@@ -2,18 +2,16 @@ package dev.legate.storage;
 
 import dev.legate.core.proto.StoredFile;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 
 /** Supplies intact copies of a project's data from another node of its shard. */
 public interface RepairSource {
-  /** Writes the content of a peer's {@link FileStore#open} to {@code output}. */
-  void copyFile(int shardId, long projectId, StoredFile file, OutputStream output)
-      throws IOException;
+  /** Returns the content of a peer's {@link FileStore#open}. */
+  InputStream openFile(int shardId, long projectId, StoredFile file) throws IOException;
 
   /**
-   * Writes the result of a peer's {@link ProjectObjects#writeAllObjects} to {@code output}. The
-   * peer must have applied at least the entry {@code minimumIndex}.
+   * Returns the result of a peer's {@link ProjectObjects#writeAllObjects}. The peer must have
+   * applied at least the entry {@code minimumIndex}.
    */
-  void copyAllObjects(int shardId, long projectId, long minimumIndex, OutputStream output)
-      throws IOException;
+  InputStream openAllObjects(int shardId, long projectId, long minimumIndex) throws IOException;
 }

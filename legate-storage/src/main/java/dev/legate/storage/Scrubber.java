@@ -3,7 +3,6 @@ package dev.legate.storage;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
-import dev.legate.storage.io.Spool;
 import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.PackFiles;
@@ -92,10 +91,10 @@ final class Scrubber {
   }
 
   private boolean copyFile(ProjectObjects project, StoredFile file) {
-    try (Spool copy = resources.disk().newFileSpool()) {
-      requireRepairSource()
-          .copyFile(project.getShard().getShardId(), project.getProjectId(), file, copy);
-      if (project.files().receive(file, 0, copy.openRange(0, copy.size()))) {
+    try (InputStream copy =
+        requireRepairSource()
+            .openFile(project.getShard().getShardId(), project.getProjectId(), file)) {
+      if (project.files().receive(file, 0, copy)) {
         logger.info("Repaired a file: {}, sha256={}", project, file.getSha256());
         resources.meters().repairs().increment();
         return true;
@@ -135,14 +134,15 @@ final class Scrubber {
   private PackInfo copyAllObjects(ProjectObjects project) throws IOException {
     ShardStore shard = project.getShard();
     ObjectSource source = project.getSource();
-    try (Spool copy = resources.disk().newFileSpool();
+    try (InputStream copy =
+            requireRepairSource()
+                .openAllObjects(
+                    shard.getShardId(),
+                    project.getProjectId(),
+                    shard.getAppliedPosition().index());
         ObjectReader store = source.newReader();
         var pack = new StagedPack(source)) {
-      requireRepairSource()
-          .copyAllObjects(
-              shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), copy);
-      PackReceiver.receive(
-          pack, store, copy.openRange(0, copy.size()), Long.MAX_VALUE, (_, _, _) -> {});
+      PackReceiver.receive(pack, store, copy, Long.MAX_VALUE, (_, _, _) -> {});
       return pack.publish();
     }
   }

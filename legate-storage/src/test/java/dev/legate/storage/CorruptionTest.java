@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.core.proto.StoredFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,17 +83,16 @@ class CorruptionTest extends StoreFixture {
 
   private record PeerSource(ProjectObjects objects) implements RepairSource {
     @Override
-    public void copyFile(int shardId, long projectId, StoredFile file, OutputStream output)
-        throws IOException {
-      try (InputStream content = objects.files().open(file, 0)) {
-        content.transferTo(output);
-      }
+    public InputStream openFile(int shardId, long projectId, StoredFile file) throws IOException {
+      return objects.files().open(file, 0);
     }
 
     @Override
-    public void copyAllObjects(int shardId, long projectId, long minimumIndex, OutputStream output)
+    public InputStream openAllObjects(int shardId, long projectId, long minimumIndex)
         throws IOException {
+      var output = new ByteArrayOutputStream();
       objects.writeAllObjects(output);
+      return new ByteArrayInputStream(output.toByteArray());
     }
   }
 }

@@ -26,6 +26,9 @@ final class DownloadStream extends BlockInputStream {
   private static final int FILES_PER_MESSAGE = 4096;
   private static final int HASH_BYTES_PER_MESSAGE = 1 << 20;
 
+  /** The source lists up to tens of millions of objects before it sends the first. */
+  private static final Duration OBJECT_LISTING_TIMEOUT = Duration.ofMinutes(30);
+
   private final RpcStream<DownloadRequest, BytesValue> stream;
   private final DownloadRequest request;
   private final Duration silenceTimeout;
@@ -44,7 +47,11 @@ final class DownloadStream extends BlockInputStream {
     this.request = request;
     stream = channel.openStream(TransferService.DOWNLOAD);
     silenceTimeout =
-        request.hasFile() ? TransferService.SILENCE_TIMEOUT : TransferService.DISK_WORK_TIMEOUT;
+        switch (request.getContentCase()) {
+          case FILE -> TransferService.SILENCE_TIMEOUT;
+          case ALL_OBJECTS -> OBJECT_LISTING_TIMEOUT;
+          case SNAPSHOT, STATE, CONTENT_NOT_SET -> TransferService.DISK_WORK_TIMEOUT;
+        };
   }
 
   /** Opens a snapshot with everything that {@code source} had committed. */

@@ -1,12 +1,11 @@
 package dev.legate.cluster.shard;
 
-import com.google.common.io.CountingOutputStream;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.RepairSource;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,40 +21,39 @@ public final class PeerRepairSource implements RepairSource {
   }
 
   @Override
-  public void copyFile(int shardId, long projectId, StoredFile file, OutputStream output)
-      throws IOException {
-    copyFromAnyPeer(ShardDownloads.createFileRequest(shardId, projectId, file), output);
+  public InputStream openFile(int shardId, long projectId, StoredFile file) throws IOException {
+    return openAtAnyPeer(ShardDownloads.createFileRequest(shardId, projectId, file));
   }
 
   @Override
-  public void copyAllObjects(int shardId, long projectId, long minimumIndex, OutputStream output)
+  public InputStream openAllObjects(int shardId, long projectId, long minimumIndex)
       throws IOException {
-    copyFromAnyPeer(
+    return openAtAnyPeer(
         DownloadRequest.newBuilder()
             .setShardId(shardId)
             .setProjectId(projectId)
             .setMinimumIndex(minimumIndex)
             .setAllObjects(true)
-            .build(),
-        output);
+            .build());
   }
 
-  private void copyFromAnyPeer(DownloadRequest request, OutputStream output) throws IOException {
+  private InputStream openAtAnyPeer(DownloadRequest request) throws IOException {
     List<String> sources = new ArrayList<>(shards.get(request.getShardId()).locate().nodes());
     sources.remove(context.nodeName());
     // A repair that fails on one peer's damaged copy should find another when it is retried.
     Collections.shuffle(sources);
     IOException failure =
         new IOException("No other node can supply project " + request.getProjectId());
-    CountingOutputStream counted = new CountingOutputStream(output);
     for (String source : sources) {
-      try (InputStream content = new DownloadStream(context, source, request)) {
-        content.transferTo(counted);
-        return;
+      InputStream content = new BufferedInputStream(new DownloadStream(context, source, request));
+      try {
+        // The first read shows whether the peer has the content.
+        content.mark(1);
+        var _ = content.read();
+        content.reset();
+        return content;
       } catch (IOException e) {
-        if (counted.getCount() > 0) {
-          throw e;
-        }
+        content.close();
         failure.addSuppressed(e);
       }
     }
