@@ -26,6 +26,34 @@ The rejected ones were not built.
 - **That a push holds six copies of an inline pack.** Pushes to a stalled shard then waited for memory, and never got the
   shard's quick refusal. A queued push holds three.
 - **That forty stalled clones would fill the budget.** At first the test waited for an eviction that never came.
+- **That a bounded estimate covers a list of rows.** A scan keeps nothing, but a list keeps everything. Lists now reserve their real
+  size, and refs, events and directories are paged from a stream.
+- **That a refusal for memory shows that a route's test case works.** It hid that the reviews of a commit could not be listed at all,
+  because one branch had messages of 8 MB. Once each route had to succeed, the list of branches and a purge failed in the same way.
+
+## The original inputs at full size
+
+One run on commit 4b7b0701: a local cluster of two sites with three nodes each, 1 GiB heaps and default limits, on a shared
+32-core machine with a load of about 120. The load went to one replica node. No node died, also after a restart of all six.
+Another user made 757 pushes meanwhile; none failed, and the slowest took 0.67 s.
+
+| Input | Result |
+|---|---|
+| A link definition of 30,000 characters used 8,000 times, as a README and a comment | Both pages in 0.5 s |
+| A comment with a 65 KB table | Written and shown in 0.6 s |
+| 20 simultaneous views of 5,000 short comments | 0.6 s |
+| One view of 750 comments of 60,000 characters | 0.1 s |
+| 7,800 such comments | A view, and a search on every node, in 1.5 s |
+| 120 simultaneous reads of a 7 MB file | All served in 12 s |
+| A push of 5,000 files beside a stalled push that announced 1.4 million objects | 0.4 s |
+| A clone of 7 MB beside forty stalled ones from two accounts | 0.2 s |
+| Six simultaneous clones of 3.3 million objects, one by Git and five by curl | 105 s |
+
+## The cost of the overload test
+
+On two cores it took 565 s once every route had to succeed. The largest parts were sixteen clients each downloading the same backup
+or archive, and walking a tree with one object for every two paths. Now one client reads a long response to its end while the others
+stop after 1 MiB, and the tree of a billion paths has wide directories. That took it to 366 s, with the email test added.
 
 ## Fuzzing
 

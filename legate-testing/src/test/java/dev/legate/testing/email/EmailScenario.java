@@ -39,6 +39,8 @@ public final class EmailScenario {
         .primary()
         .api(cluster.admin())
         .patch("/api/legate/v1/users/" + misaddressed.login(), Map.of("email", "not an address"));
+    // He comments at both sites at once, so either could otherwise become his home.
+    cluster.primary().api(jonas).patch("/api/v3/user", Map.of("home_site", "frankfurt"));
     project = cluster.createProject(asha, jonas, misaddressed);
   }
 
