@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.lease.TemporaryRows;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.Refusal.Code;
@@ -59,6 +60,10 @@ public final class ReadSets {
     try {
       CommandHandlers.handle(
           new CommandContext(tables, site, /* shardId= */ 0, command, ChangeAppliers::apply));
+      // A change of a lease, a pin or a rule can also delete temporary rows.
+      if (!command.hasPush() && !command.hasReview()) {
+        var _ = TemporaryRows.listReturnedScopes(new ProjectView(tables, site));
+      }
     } catch (RefusedException e) {
       if (e.getCode() == Code.NOT_OWNER && site.equals(view.site())) {
         // The backlog may yet make this site the owner, so its own reads count too.

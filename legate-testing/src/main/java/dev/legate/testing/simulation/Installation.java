@@ -144,6 +144,8 @@ final class Installation {
       if (logged.record().getOrigin().equals(site.name()) && !site.isRecovering()) {
         ledger.addRecord(logged.record());
         leaseLedger.addRecord(site.view(), command, logged.record());
+      } else {
+        leaseLedger.addReceivedRecord(logged.record());
       }
     }
     return outcome;

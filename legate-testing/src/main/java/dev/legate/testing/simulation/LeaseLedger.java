@@ -14,6 +14,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.Records;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,12 +32,16 @@ final class LeaseLedger {
 
   private final Map<RowVersion, String> expectedOwners = new HashMap<>();
 
+  /** A receiver may still hold one of these rows in a delivery that it has yet to apply. */
+  private final Map<RowVersion, String> destroyedOwners = new HashMap<>();
+
   /** The scopes for which an accepted request, rather than a loan, has set a row. */
   private final Set<String> permanentScopes = new HashSet<>();
 
   LeaseLedger copy() {
     LeaseLedger copy = new LeaseLedger();
     copy.expectedOwners.putAll(expectedOwners);
+    copy.destroyedOwners.putAll(destroyedOwners);
     copy.permanentScopes.addAll(permanentScopes);
     return copy;
   }
@@ -79,8 +84,18 @@ final class LeaseLedger {
     }
   }
 
+  /** Notes that the rows of another site's {@code record} were not destroyed after all. */
+  void addReceivedRecord(ProjectRecord record) {
+    Records.flatten(record)
+        .flatMap(inner -> inner.getChangesList().stream())
+        .map(Change::getLease)
+        .map(row -> new RowVersion(row.getScope(), row.getEpoch(), row.getSite()))
+        .forEach(version -> expectedOwners.computeIfAbsent(version, destroyedOwners::get));
+  }
+
   /** Forgets the rows whose every copy was destroyed, because their epochs will be reused. */
   void removeDestroyedRows(List<SimulatedSite> sites) {
+    destroyedOwners.putAll(expectedOwners);
     expectedOwners
         .keySet()
         .removeIf(version ->
