@@ -84,6 +84,30 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     }
   }
 
+  /**
+   * Takes a redirect out of the report if the update was applied under its requested name, by a
+   * copy of the push or by a forward whose reply was lost.
+   */
+  void confirmNames(IncomingPush push) {
+    for (PushRequest.RefCommand command : push.request().commands()) {
+      push.report()
+          .findActualName(command.name())
+          .ifPresent(name -> confirmName(push, command, name));
+    }
+  }
+
+  private void confirmName(IncomingPush push, PushRequest.RefCommand command, String actualName) {
+    try (ProjectHandle project = cluster.read(push.access().projectId())) {
+      String newId = command.newId().name();
+      if (project.view().refs().getObjectId(command.name()).equals(newId)
+          && !project.view().refs().getObjectId(actualName).equals(newId)) {
+        push.report().removeRedirect(command.name(), actualName);
+      }
+    } catch (RefusedException e) {
+      push.report().markUnknown(command.name());
+    }
+  }
+
   private RefUpdate resolveName(
       PushAlternatives alternatives,
       RefUpdate update,

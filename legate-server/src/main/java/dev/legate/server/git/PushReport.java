@@ -68,6 +68,15 @@ final class PushReport {
     return isFree;
   }
 
+  Optional<String> findActualName(String requestedName) {
+    return Optional.ofNullable(requestedNamesByActualName.inverse().get(requestedName));
+  }
+
+  void removeRedirect(String requestedName, String actualName) {
+    requestedNamesByActualName.remove(actualName);
+    paragraphs.remove(PushMessages.describeRedirect(requestedName, actualName));
+  }
+
   void rejectAll(String reason) {
     rejectionsByName.replaceAll((_, _) -> new Rejection(reason, /* refused= */ true));
   }

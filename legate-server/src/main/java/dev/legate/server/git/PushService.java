@@ -131,6 +131,7 @@ public final class PushService {
     if (repeatable.isPresent()) {
       repeatable.get().settleReport(canCommit);
     }
+    redirector.confirmNames(push);
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     if (!access.principal().isDeployKey()) {
       federation.recordUserActivity(access.projectId(), access.principal().login());
