@@ -134,6 +134,7 @@ public final class PlacementReconciler {
                     .consensus()
                     .tryFetchStatus(node, shardId)
                     .filter(MemberStatus::getTermKnown)
+                    .filter(member -> member.getLineage() == status.getLineage())
                     .isPresent())
             .findFirst();
     if (joining.isEmpty() && !missing.isEmpty()) {
