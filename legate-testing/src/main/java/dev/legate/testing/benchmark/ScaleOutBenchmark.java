@@ -132,10 +132,13 @@ public final class ScaleOutBenchmark implements Callable<Integer> {
     }
     repeatLoad(cluster, datasets, primary);
     awaitDrain(cluster);
-    for (Dataset dataset : datasets.values()) {
-      cluster
-          .sites()
-          .forEach(copy -> dataset.verifyRefs(remote -> moveToSite(remote, copy, Routing.RANDOM)));
+    for (TestSite site : cluster.sites()) {
+      TestSite copy =
+          new TestSite(
+              site.name(), site.url(), site.nodes().stream().filter(TestNode::isReady).toList());
+      for (Dataset dataset : datasets.values()) {
+        dataset.verifyRefs(remote -> moveToSite(remote, copy, Routing.RANDOM));
+      }
     }
     System.out.println("Every site has every acknowledged push");
     return 0;
