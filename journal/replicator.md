@@ -7,7 +7,8 @@ Each project's stream was a blocking thread, and the simulator ran a copy of its
 ## Design
 
 `Replicator` decides what a node sends to one peer, without a thread or a clock. There is one for each link, not for each shard,
-because the window and the credit belong to the link. The receiver and recovery still block. Batching across projects was not built.
+because the window and the credit belong to the link. [The receiver and recovery](receiver-and-recovery.md) followed, and then
+[more work on the drain](drain-rate.md).
 
 The rewrite had two bugs. The simulator found that an unstored acknowledgement outlasted the peer's restore. The history checker found a
 node that sent no backlog after a restart; a division by a credit of zero explains its logs, but the run was not repeated.
