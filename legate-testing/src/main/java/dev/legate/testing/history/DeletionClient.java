@@ -8,8 +8,10 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testing.history.Action.DeleteProject;
 import dev.legate.testing.history.Action.PushAroundDeletion;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -22,6 +24,7 @@ final class DeletionClient {
 
   private final ClientContext context;
   private final TestUser user;
+  private final Queue<TestProject> createdProjects = new ArrayDeque<>();
 
   DeletionClient(ClientContext context) {
     this.context = context;
@@ -46,15 +49,25 @@ final class DeletionClient {
     return new DeletionCheck.SiteState(site.name(), projects, notifiedRefs);
   }
 
+  /** Often leaves the deletion to the next call, because a project is never created in a cut. */
   void deleteAndPush() {
-    TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
-    if (context.sendWithRepeats(
-        () -> ProjectClient.createProject(context.openSession(project), user))) {
-      createBranch(project, "before");
-      ClientContext deleter = context.forkAt(context.drawSite());
-      deleteProject(deleter.openSession(project));
+    if (!createdProjects.isEmpty() || (createProject() && context.drawPercent(50))) {
+      TestProject project = createdProjects.remove();
+      deleteProject(context.forkAt(context.drawSite()).openSession(project));
       createBranch(project, "after");
     }
+  }
+
+  private boolean createProject() {
+    TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
+    boolean created =
+        context.sendWithRepeats(
+            () -> ProjectClient.createProject(context.openSession(project), user));
+    if (created) {
+      createBranch(project, "before");
+      createdProjects.add(project);
+    }
+    return created;
   }
 
   private void deleteProject(ClientSession session) {
