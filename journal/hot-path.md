@@ -1,4 +1,4 @@
-# Local changes to the paths of a push and a fetch
+# The cost of a push and a fetch
 
 ## Problem
 
@@ -79,8 +79,52 @@ The throughput run was also started on a second machine, where the release reach
 - **A plain Jetty handler for Git** was not built: the servlet layer and Javalin are 6% of a fetch and under 2% of a push.
 - **Full repacks** did not show in these runs, which were too short for a project to double.
 
+## The redesign
+
+Each row compares two builds at once on an 8-core VM, as above. The ratios are medians of five or seven rounds.
+
+| Change | Push | Fetch | Idle | Verdict |
+|---|---|---|---|---|
+| [Our own Raft core](raft-core.md), with one heartbeat for each node | 0.84 | 0.88 | 0.68 | Kept |
+| A unary gRPC call wakes one thread at each end; hot rows stay decoded; memtable inserts use hints; up to eight waiting entries share a write | 0.98 | 0.97 | 0.93 | Kept. One run, of all four together. Context switches of a push fell from 124 to 116. |
+| Followers store the leader's rows instead of evaluating commands, and wait for a read, a heartbeat or eight entries | 0.96 | 1.05 | 1.01 | Dropped. One run, and there are five fetches for each push. |
+
+- **The leader's rows** traveled in the next append, heartbeat or reply, and a follower without them evaluated the entry itself.
+  Evaluation is 11% of a push, so followers could save at most 7%, and encoding and decoding took part of that. The prototype
+  was not committed.
+- **Decoded rows** are cached only when they are read. Caching a written value would be faster, but a string with half a surrogate
+  pair does not survive encoding, so a hit could differ from a miss and replicas could diverge.
+- **A hit needs equal bytes**, which removes the earlier objection of hidden state.
+
+`benchmark store --projects 50 --pushes 30000 --rate 800` ran three repacking policies at once. Neither alternative was kept,
+because both buy processor time with disk space. Its clones no longer make a node build bitmaps, which real ones do.
+
+| Policy | Repacking, µs a push, two rounds | Files, MiB | Clones, MiB |
+|---|---|---|---|
+| Present | 375, 359 | 137 | 110 |
+| An unread project waits for 128 MiB instead of 16 | 129, 126 | 159 | 133 |
+| A delta window of 4 | 347, 318 | 140 | 113 |
+
+Two ideas were judged without building them:
+
+- **The 401 on the selector thread.** Jetty then runs all requests there first, and resumes a connection on yet another thread after
+  each one that was handed off. That adds two wake-ups to a push and saves one. The servlet layer and Javalin are under 3% of a push.
+- **Fewer copies of the pack.** In an allocation profile, no method of ours exceeds 4.3%, and collection is about 1% of the CPU time.
+
 ## Open
 
-No single item is large enough. A factor of three needs one event loop and one log for each node, and followers that store the
-leader's results instead of evaluating commands. Neither was built. An idle node spends about a third of its time on heartbeats
-between sites, a third on Raft's heartbeats and the health pings, and the rest on timers.
+The profile after the new Raft core, at 150 pushes a second, over both sites:
+
+| Work | Share, % |
+|---|---|
+| Applying entries on six nodes, of which evaluation is 11 and the RocksDB batch 9 | 24 |
+| HTTP and the push itself | 19 |
+| gRPC and streams between sites | 16 |
+| Repacking, of which the delta search is 9 | 16 |
+| Raft messages, the log and its sync | 15 |
+
+The factor of three is missed, and no design that we know reaches it. The skeleton that suggested it had no second site, evaluation,
+object checks or repacking, which are most of this table. A push still causes over 100 context switches, because at these rates six
+shards give nearly every push its own entry at each site and its own call between them. Fewer shards or a longer wait before a delivery
+would batch more, at the cost of uneven leadership or replication lag. Half of an idle node's time is now gRPC and HTTP, mostly for the
+heartbeats between sites and the load balancer's checks.

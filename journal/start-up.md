@@ -74,6 +74,24 @@ runs for weeks, so they are off.
 - The minimum of six carriers stays. `CarrierWatchdog` acts only while no carrier uses CPU time, so it would not help
   when two long computations occupy both carriers of a small machine. That follows from the code, and was not measured.
 
+## Six nodes on two slow cores
+
+On 2-vCPU VMs, `legate local up` sometimes exceeded its 240 s. We expected class loading, but the main threads took only 40 of 347
+CPU seconds. The compilers took 87, and most of the rest was heartbeats, polls and handshakes in interpreted code. Six idle nodes used
+1.5 of the two cores, so a slow start made itself slower. Seconds until ready, on one such VM, whose runs vary by a third:
+
+| Build | Default compilers | C1 only |
+|---|---|---|
+| Before | 186 | 96; 82 with the AOT cache |
+| Connections between sites open one at a time, and the launcher polls one node | 194 | 120 |
+| Slower polls during recovery, and cheaper health checks | | 141 |
+| Background workers wait for events | | 117 |
+| [The new Raft core](raft-core.md) | | 86, 72 |
+| Cheaper unary calls, and no wait for a peer that has just refused a connection | | 74, 55, 57; 38, 38 with the cache |
+| Release 0.1.0, alternating with the previous row | 125, 101 | |
+
+The second and third rows showed no gain. `legate local up` now chooses C1 when the nodes outnumber the processors, as the tests always did.
+
 ## A fault that two cores exposed
 
 `StalledDiskTest` hangs all three disks of a shard. In one run the leader handed the shard to a follower, which never became
