@@ -44,3 +44,21 @@ With git/git's branches and tags, on a machine with a load above 50, three runs 
 
 A walk without bitmaps takes about 45 µs for each object. The guess was that Caffeine, which admits by frequency, rejects the
 delta base that is needed next. With Guava's LRU cache (commit 56ff2a14, since removed) the walk took 454 s instead of 426 s.
+
+## The walk
+
+A profile showed the real cost: 47% went to finding the IDs of tree entries in the pack, which takes two binary searches over mapped
+indexes. A cache of 131,072 recent IDs was too small for 80,000 files. Each tree is now compared with the previous one at its path, and
+only changed entries are looked up; the search by offset starts near the previous result.
+
+On one VM, bitmaps for 10 million objects then took 329 s instead of 605 s, one run each and both changes together. Git 2.39 needed 832 s
+there, and 386 s to send a clone without bitmaps.
+
+That shortens the time without bitmaps but does not remove it. Ingest could record that a pack is exactly what its tips reach, which would
+make the first clone a copy. We did not build that, because it helps only until a second large pack arrives.
+
+## Pruning and repair at 10 million objects
+
+- A purge read the header of every entry in the order of the IDs, which is random in the file. It now uses only the indexes; that change is not timed.
+- A repair wrote the peer's copy to a temporary file and then copied it again, so a 4.9 GB pack could not be repaired with 5 GB free. It now streams.
+- Repair by copying all objects, which a node needs when no peer has the same pack, has not run at this size.
