@@ -61,3 +61,9 @@ No disk filled. The import moved 3 shards at the primary and caused 72 and 87 le
   a fifth of a core each, which alone is 40 ms at that rate. After 20 minutes, compilation was a third of one node's profile, because each node
   sees only a fourteenth of the requests. At 680 pushes and fetches a second, the same site spent 23 ms.
 - Two polls grew with the square of the site, those for leaders and for link reports. They now run less often; we did not measure that alone.
+
+## 140,000 projects
+
+For minutes after the projects were created, the primary's log entries held 2.6 commands instead of 1.4, and its push p99 was up to four
+times as high. The likely cause (read, not profiled) is `ActivityObserver`, which in that run read every waiting project each second
+although it analyzed only 2,000 of them.
