@@ -30,6 +30,7 @@ The rejected ones were not built.
   size, and refs, events and directories are paged from a stream.
 - **That a refusal for memory shows that a route's test case works.** It hid that the reviews of a commit could not be listed at all,
   because one branch had messages of 8 MB. Once each route had to succeed, the list of branches and a purge failed in the same way.
+- **That the oldest task should always win a deadlock.** A background job then had the only request on a node refused. Jobs now lose.
 
 ## The original inputs at full size
 

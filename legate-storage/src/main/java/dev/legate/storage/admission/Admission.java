@@ -99,7 +99,11 @@ public final class Admission {
   /** Creates a kind of background work that keeps at most {@code maxProcessors} busy on average. */
   public Job newJob(String name, double maxProcessors) {
     var owner =
-        new Owner(name, JOB_MEMORY_SHARE, new CpuBucket(":" + name, allowance, maxProcessors));
+        new Owner(
+            name,
+            /* isJob= */ true,
+            JOB_MEMORY_SHARE,
+            new CpuBucket(":" + name, allowance, maxProcessors));
     return () -> startTask(owner, 0, () -> {});
   }
 
@@ -135,7 +139,11 @@ public final class Admission {
     Owner owner =
         existing != null
             ? existing
-            : new Owner(user, USER_MEMORY_SHARE, new CpuBucket(user, allowance, Double.MAX_VALUE));
+            : new Owner(
+                user,
+                /* isJob= */ false,
+                USER_MEMORY_SHARE,
+                new CpuBucket(user, allowance, Double.MAX_VALUE));
     if (owner.taskCount.get() >= config.maxRequestsPerUser()) {
       throw createRefusal(
           "%s has %d requests in progress, which is the limit"

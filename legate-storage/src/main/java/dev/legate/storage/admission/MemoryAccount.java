@@ -18,7 +18,7 @@ final class MemoryAccount implements AutoCloseable {
   final Owner owner;
   final ClientWatch client;
 
-  /** Orders the tasks by their start. */
+  /** Orders requests by their start, and then jobs by theirs. */
   final long sequenceNumber;
 
   private final MemoryBudget budget;

@@ -21,6 +21,9 @@ final class MemoryBudget {
   /** A task that needed a whole share could run only on an idle node. */
   private static final double SINGLE_TASK_FRACTION = 7.0 / 8;
 
+  /** Ranks jobs behind all requests, because a job that is refused repeats itself. */
+  private static final long JOB_SEQUENCE_OFFSET = 1L << 62;
+
   private final long capacityBytes;
   private final AtomicLong grantedBytes = new AtomicLong();
   private final AtomicLong accountCount = new AtomicLong();
@@ -35,8 +38,8 @@ final class MemoryBudget {
   }
 
   MemoryAccount openAccount(Owner owner, ClientWatch client, long transportBytes) {
-    var account =
-        new MemoryAccount(this, owner, client, accountCount.incrementAndGet(), transportBytes);
+    long sequenceNumber = accountCount.incrementAndGet() + (owner.isJob ? JOB_SEQUENCE_OFFSET : 0);
+    var account = new MemoryAccount(this, owner, client, sequenceNumber, transportBytes);
     accounts.add(account);
     return account;
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What the tasks of one user, or of one kind of background job, share. */
 final class Owner {
   final String name;
+  final boolean isJob;
 
   /** The fraction that this owner may hold of the memory that the other owners leave. */
   final double memoryShare;
@@ -20,8 +21,9 @@ final class Owner {
   /** The one task that may use the last part of the share, so that one can always finish. */
   final AtomicReference<@Nullable MemoryAccount> priorityAccount = new AtomicReference<>();
 
-  Owner(String name, double memoryShare, CpuBucket cpu) {
+  Owner(String name, boolean isJob, double memoryShare, CpuBucket cpu) {
     this.name = name;
+    this.isJob = isJob;
     this.memoryShare = memoryShare;
     this.cpu = cpu;
   }

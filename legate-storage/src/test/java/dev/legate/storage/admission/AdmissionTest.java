@@ -141,6 +141,25 @@ class AdmissionTest {
         .isPositive();
   }
 
+  @Test
+  void refusesAnOlderJobInsteadOfARequestInADeadlock() throws Exception {
+    createAdmission(1000, UNLIMITED);
+    Future<?> request;
+    try (Task job = admission.newJob("webhooks", 1).startTask()) {
+      Reservation reservation = job.newReservation().add(120 * MEBIBYTE);
+      request =
+          executor.submit(() -> {
+            try (Task task = startRequest("asha", 50)) {
+              task.newReservation().add(30 * MEBIBYTE);
+            }
+          });
+      await().forever().until(() -> readGauge("queued") == 1);
+
+      assertThatThrownBy(() -> reservation.add(45 * MEBIBYTE)).hasMessageContaining("no memory");
+    }
+    request.get();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, Integer.MAX_VALUE})
   void evictsAClientThatSendsAlmostNothingWhenAnotherWaits(int millisPerByte) throws Exception {

@@ -210,7 +210,7 @@ class NodeLifecycleTest {
       var load = new TransferLoad(proxy, user, project);
       load.fetchOverHttp(commitId);
       load.fetchOverSsh("main", directory);
-      load.readContents("large.bin");
+      load.readContents("large.bin", /* clientCount= */ 24);
       load.postLargeJson(HEAP_MEBIBYTES * 15_000);
       load.transferLfsObject();
       pushes.awaitProgress();

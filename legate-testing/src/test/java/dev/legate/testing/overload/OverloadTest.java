@@ -216,7 +216,7 @@ class OverloadTest {
   void largeBodiesAndFilesAreQueuedOrStreamed() {
     var load = new TransferLoad(node, large.owner, large.project);
     load.postLargeJson(HEAP_MEBIBYTES * 15_000);
-    load.readContents("README.md?ref=binary");
+    load.readContents("README.md?ref=binary", /* clientCount= */ 120);
   }
 
   @Test

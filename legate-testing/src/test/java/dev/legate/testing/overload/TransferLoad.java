@@ -122,13 +122,14 @@ public record TransferLoad(TestNode node, TestUser user, TestProject project) {
     }
   }
 
-  /** Reads a file of the project from 120 clients, none of which may be refused. */
-  public void readContents(String pathAndQuery) {
+  /** Reads a file of the project from many clients, none of which may be refused. */
+  public void readContents(String pathAndQuery, int clientCount) {
     String target = project.apiPath("/contents/" + pathAndQuery);
     try (var client = new LoadClient(node, user)) {
       assertThat(
               runConcurrently(
-                  120, () -> client.sendBytes("GET", target, "application/json", new byte[0])))
+                  clientCount,
+                  () -> client.sendBytes("GET", target, "application/json", new byte[0])))
           .allMatch(reply -> reply.status() == 200);
     }
   }
