@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.LocalMutation;
 
@@ -11,7 +12,9 @@ public final class LocalEntries {
     return LocalMutation.newBuilder().setKey(key).setValue(value);
   }
 
-  public static LocalMutation deleteKey(String key) {
+  public static LocalMutation.Builder putMessage(String key, Message value) { return putValue(key, value.toByteString()); }
+
+public static LocalMutation deleteKey(String key) {
     return LocalMutation.newBuilder().setKey(key).build();
   }
 

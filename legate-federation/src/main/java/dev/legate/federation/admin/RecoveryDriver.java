@@ -5,6 +5,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteLog;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.proto.Command;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
@@ -51,7 +52,8 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   void abandonPeer(String peer) {
-    site.writeLocal(CATALOG_ID, LocalSite.put(ABANDONED_PREFIX + peer, BoolValue.of(true)));
+    site.writeLocal(
+        CATALOG_ID, LocalEntries.putMessage(ABANDONED_PREFIX + peer, BoolValue.of(true)));
   }
 
   @Override

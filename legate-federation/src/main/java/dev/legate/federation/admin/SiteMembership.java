@@ -6,6 +6,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
@@ -78,7 +79,7 @@ public final class SiteMembership {
     }
     SiteAddresses addresses =
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
-    site.writeLocal(CATALOG_ID, LocalSite.put(Links.ADDRESSES_PREFIX + name, addresses));
+    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(Links.ADDRESSES_PREFIX + name, addresses));
     if (!topology.listPeers().contains(name)) {
       delegator.revokeForSite(name);
       commitToCatalog(

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -204,7 +205,7 @@ public final class SiteMonitor {
       return stored;
     }
     LinkState agreed = Collections.max(states, Comparator.comparingLong(LinkState::getSinceMillis));
-    site.writeLocal(CATALOG_ID, LocalSite.put(LINK_PREFIX + peer, agreed));
+    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(LINK_PREFIX + peer, agreed));
     return agreed;
   }
 

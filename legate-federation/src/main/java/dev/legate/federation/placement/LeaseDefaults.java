@@ -10,6 +10,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -111,7 +112,7 @@ public final class LeaseDefaults {
     }
     // A removal is stored too, so that it hides the default's cursor.
     LocalMutation.Builder mutation =
-        LocalSite.put(SETTING_PREFIX + toKey(leaseDefault), leaseDefault);
+        LocalEntries.putMessage(SETTING_PREFIX + toKey(leaseDefault), leaseDefault);
     if (!leaseDefault.getSite().isEmpty()
         && !site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
       throw new RefusedException(
@@ -166,7 +167,8 @@ public final class LeaseDefaults {
     }
     LeaseDefault advanced =
         leaseDefault.toBuilder().setLastProjectId(projects.getLast().getId()).build();
-    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_PREFIX + toKey(leaseDefault), advanced));
+    site.writeLocal(
+        CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), advanced));
   }
 
   /** Returns false if a later attempt can succeed where this one failed. */

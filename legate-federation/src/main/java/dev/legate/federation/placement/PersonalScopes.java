@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
@@ -140,7 +141,7 @@ public final class PersonalScopes {
             .map(scope -> scheduler.runAsync(() -> claimScope(projectId, scope)))
             .toList();
     moves.forEach(Blocking::await);
-    site.writeLocal(projectId, LocalSite.put(key, Int64Value.of(nowMillis)));
+    site.writeLocal(projectId, LocalEntries.putMessage(key, Int64Value.of(nowMillis)));
     return true;
   }
 

@@ -7,8 +7,8 @@ import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
-import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -101,13 +101,13 @@ public final class LocalSite {
   }
 
   public static LocalMutation.Builder putIncarnation(String site, int incarnation) {
-    return put(INCARNATION_PREFIX + site, Int32Value.of(incarnation));
+    return LocalEntries.putMessage(INCARNATION_PREFIX + site, Int32Value.of(incarnation));
   }
 
   /** Makes this site refuse writes for good, after the primary has reported its retirement. */
   public void markRetired() {
     if (!isRetired()) {
-      writeLocal(CATALOG_ID, put(RETIRED_KEY, BoolValue.of(true)));
+      writeLocal(CATALOG_ID, LocalEntries.putMessage(RETIRED_KEY, BoolValue.of(true)));
     }
   }
 
@@ -174,10 +174,6 @@ public final class LocalSite {
       command.setCatalogVersion(catalog().getVersion());
     }
     return command.setTimeMillis(clock.millis()).setIncarnation(getIncarnation(name()));
-  }
-
-  public static LocalMutation.Builder put(String key, Message value) {
-    return LocalMutation.newBuilder().setKey(key).setValue(value.toByteString());
   }
 
   /**

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteLog;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -120,7 +121,7 @@ public final class ProjectInitializer {
             .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
-    site.writeLocal(CATALOG_ID, LocalSite.put(CURSOR_KEY, next.build()));
+    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_KEY, next.build()));
     return true;
   }
 
