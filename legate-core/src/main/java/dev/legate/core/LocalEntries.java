@@ -1,7 +1,7 @@
 package dev.legate.core;
 
-import com.google.protobuf.Message;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.legate.core.proto.LocalMutation;
 
 /** Encodes site-local entries. */
@@ -12,9 +12,11 @@ public final class LocalEntries {
     return LocalMutation.newBuilder().setKey(key).setValue(value);
   }
 
-  public static LocalMutation.Builder putMessage(String key, Message value) { return putValue(key, value.toByteString()); }
+  public static LocalMutation.Builder putMessage(String key, Message value) {
+    return putValue(key, value.toByteString());
+  }
 
-public static LocalMutation deleteKey(String key) {
+  public static LocalMutation deleteKey(String key) {
     return LocalMutation.newBuilder().setKey(key).build();
   }
 
