@@ -1,5 +1,7 @@
 package dev.legate.federation.placement;
 
+import java.util.Iterator;
+import java.util.Map;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.cache.CacheBuilder;
@@ -59,6 +61,9 @@ public final class ActivityObserver implements RecordListener {
               .maximumSize(RECENT_PROJECT_COUNT)
               .<Long, Boolean>build()
               .asMap());
+
+  /** Continues in the next interval, so that a bulk import does not make each one read it all. */
+  private Iterator<Map.Entry<Long, ChangedProject>> cursor = Collections.emptyIterator();
 
   public ActivityObserver(
       LocalSite site,
@@ -129,13 +134,18 @@ public final class ActivityObserver implements RecordListener {
     if (site.isRecovering()) {
       return true;
     }
-    changedProjects.entrySet().removeIf(entry -> isAnalyzed(entry.getKey(), entry.getValue()));
-    List<Command> commands =
-        changedProjects.entrySet().stream()
-            .filter(entry -> cluster.isLeader(entry.getValue().shardId()))
-            .limit(MAX_PROJECTS_PER_INTERVAL)
-            .flatMap(entry -> cluster.readStale(entry.getKey(), this::analyzeProject).stream())
-            .toList();
+    if (!cursor.hasNext()) {
+      cursor = changedProjects.entrySet().iterator();
+    }
+    List<Command> commands = new ArrayList<>();
+    for (int count = 0; count < MAX_PROJECTS_PER_INTERVAL && cursor.hasNext(); count++) {
+      Map.Entry<Long, ChangedProject> entry = cursor.next();
+      if (isAnalyzed(entry.getKey(), entry.getValue())) {
+        changedProjects.remove(entry.getKey(), entry.getValue());
+      } else if (cluster.isLeader(entry.getValue().shardId())) {
+        commands.addAll(cluster.readStale(entry.getKey(), this::analyzeProject));
+      }
+    }
     if (!commands.isEmpty()) {
       cluster.submitAll(commands);
     }
