@@ -58,6 +58,9 @@ public final class LogFollower {
         .forEach((shardId, projectIds) -> {
           if (cluster.isLeader(shardId)) {
             isolator.runTask("shard " + shardId, () -> readProjects(shardId, projectIds, reader));
+          } else {
+            // A new leader reads all of its projects anyway.
+            projectIds.forEach(id -> shardIdsByChangedProject.remove(id, shardId));
           }
         });
   }
