@@ -67,3 +67,6 @@ No disk filled. The import moved 3 shards at the primary and caused 72 and 87 le
 For minutes after the projects were created, the primary's log entries held 2.6 commands instead of 1.4, and its push p99 was up to four
 times as high. The likely cause (read, not profiled) is `ActivityObserver`, which in that run read every waiting project each second
 although it analyzed only 2,000 of them.
+
+A profile also showed 4% of a node's time in `LogFollower`, which kept and copied the changed projects of shards that the node did not
+lead. Both are fixed, but the run was not repeated.

@@ -1,7 +1,5 @@
 package dev.legate.federation.placement;
 
-import java.util.Iterator;
-import java.util.Map;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.cache.CacheBuilder;
@@ -26,7 +24,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
