@@ -13,11 +13,11 @@ import java.time.Duration;
  * @param maxCatalogStaleness age of the local catalog beyond which a node refuses to use it, and so
  *     the longest time for which a credential revoked at this site can still work
  * @param maxQueuedBytes commands waiting on one node for one shard, beyond which writes are refused
- * @param raftLogRetentionBytes log that each shard keeps for replicas that fall behind
+ * @param raftLogRetentionBytes log that each shard keeps for copies that fall behind
  * @param payloadRetention how long a delivered record keeps its request ID and can be sent again
  * @param recordRetention how long a delivered record stays in its project's log
  * @param exclusionDelay silence of a member after which the others can restart without it
- * @param rebuildDelay silence of a node after which its replicas are rebuilt on spare nodes
+ * @param rebuildDelay silence of a node after which its copies are rebuilt on spare nodes
  */
 public record ClusterConfig(
     Duration electionTimeout,

@@ -74,7 +74,7 @@ final class ClusterTasks implements AutoCloseable {
   void addPlacementTasks(RunningRequests runningRequests, ProjectMoves moves) {
     ProjectMover mover = new ProjectMover(context, shards, moves);
     addCatalogWorker(
-        "replica-placement", Duration.ofMillis(100), () -> shards.reconcile(runningRequests));
+        "copy-placement", Duration.ofMillis(100), () -> shards.reconcile(runningRequests));
     addCatalogWorker(
         "project-moves",
         Duration.ofMillis(100),

@@ -54,7 +54,7 @@ public final class DataDirectory {
     try {
       return NodeStore.open(settings.storeDirectory(), config, admission, scheduler, meters);
     } catch (CorruptDataException e) {
-      if (settings.seeds().size() < PlacementPlanner.REPLICA_COUNT) {
+      if (settings.seeds().size() < PlacementPlanner.COPY_COUNT) {
         throw e;
       }
       Path target = Files.createTempDirectory(settings.dataDirectory(), "corrupt-");

@@ -3,7 +3,7 @@ package dev.legate.cluster;
 import dev.legate.core.stream.LoggedRecord;
 import java.util.List;
 
-/** Observes commits on every replica of a shard, and commits to the catalog on every node. */
+/** Observes commits on every copy of a shard, and commits to the catalog on every node. */
 @FunctionalInterface
 public interface RecordListener {
   /**

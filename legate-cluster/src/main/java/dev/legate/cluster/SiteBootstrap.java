@@ -20,7 +20,7 @@ public final class SiteBootstrap {
 
   /** Returns a count with which the leaders of a failed node spread evenly over two others. */
   public static int getDefaultShardCount(int nodeCount) {
-    return 2 * Math.max(PlacementPlanner.REPLICA_COUNT, nodeCount);
+    return 2 * Math.max(PlacementPlanner.COPY_COUNT, nodeCount);
   }
 
   /**

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Tells which nodes of a site hold each project and shard. */
 public interface SitePlacement {
-  /** Returns whether this node holds a replica of the project that can serve reads. */
+  /** Returns whether this node holds a copy of the project that can serve reads. */
   boolean isLocal(long projectId);
 
   /** Returns the project's shard, which is assigned on first use and never changes. */

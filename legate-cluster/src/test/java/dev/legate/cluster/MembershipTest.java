@@ -44,7 +44,7 @@ class MembershipTest {
         site.getNode("a").administration().addNode(address);
       }
       TestSite.waitUntil(() ->
-          countProjectReplicas(site, "a")
+          countProjectCopies(site, "a")
               .equals(Map.of("a", 3L, "b", 3L, "c", 3L, "d", 3L, "e", 3L)));
 
       site.getNode("e").administration().removeNode("a", false);
@@ -108,12 +108,12 @@ class MembershipTest {
       try (var _ = site.startRequest()) {
         assertThat(site.read("c", 1, "key")).isEqualTo("value");
         administration.replaceNode("c", address);
-        TestSite.waitUntil(() -> countProjectReplicas(site, "a").getOrDefault("c", 0L) <= 1);
+        TestSite.waitUntil(() -> countProjectCopies(site, "a").getOrDefault("c", 0L) <= 1);
         for (int index = 0; index < 50; index++) {
           site.write("c", 1, "key", "value-" + index);
           assertThat(site.read("c", 1, "key")).isEqualTo("value-" + index);
         }
-        assertThat(countProjectReplicas(site, "a")).containsEntry("c", 1L);
+        assertThat(countProjectCopies(site, "a")).containsEntry("c", 1L);
       }
       TestSite.waitUntil(() -> site.getNode("a").listRemovedNodes().contains("c"));
     }
@@ -132,7 +132,7 @@ class MembershipTest {
           GroupDirectory.listGroupIds(site.getDataDirectory("d")).stream()
               .allMatch(id -> id == SiteCluster.METADATA_SHARD_ID));
 
-      assertThat(countProjectReplicas(site, "a")).containsEntry("d", 0L);
+      assertThat(countProjectCopies(site, "a")).containsEntry("d", 0L);
       assertProjectsReadable(site, "a");
     }
   }
@@ -152,7 +152,7 @@ class MembershipTest {
       site.start("d");
       administration.replaceNode("c", address);
       TestSite.waitUntil(
-          () -> countProjectReplicas(site, "a").keySet().equals(Set.of("a", "b", "d")));
+          () -> countProjectCopies(site, "a").keySet().equals(Set.of("a", "b", "d")));
       site.stop("a");
 
       site.write("d", 1, "other", "value");
@@ -301,7 +301,7 @@ class MembershipTest {
     }
   }
 
-  private static Map<String, Long> countProjectReplicas(TestSite site, String node) {
+  private static Map<String, Long> countProjectCopies(TestSite site, String node) {
     return site.getNode(node).administration().describeNodes().stream()
         .collect(
             Collectors.toMap(

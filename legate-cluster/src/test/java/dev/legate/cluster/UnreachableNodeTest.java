@@ -37,7 +37,7 @@ class UnreachableNodeTest {
   }
 
   @Test
-  void replicasOfLostNodeAreRebuiltAndNodeCanReturn() throws IOException {
+  void copiesOfLostNodeAreRebuiltAndNodeCanReturn() throws IOException {
     ClusterConfig config =
         TestSite.createConfig(
             Duration.ofSeconds(10), 1 << 20, Duration.ofSeconds(2), Duration.ofSeconds(4));

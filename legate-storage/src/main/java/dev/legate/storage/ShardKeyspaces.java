@@ -7,11 +7,11 @@ import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
-import dev.legate.storage.proto.ReplicaState;
+import dev.legate.storage.proto.CopyState;
 import java.io.UncheckedIOException;
 
 /**
- * Where a replica's keys are. Each shard has two slots, so that a snapshot is imported beside the
+ * Where a copy's keys are. Each shard has two slots, so that a snapshot is imported beside the
  * current state.
  */
 record ShardKeyspaces(int shardId, int slot) {
@@ -27,20 +27,20 @@ record ShardKeyspaces(int shardId, int slot) {
     return new ShardKeyspaces(shardId, 1 - slot);
   }
 
-  static ReplicaState readReplicaState(DatabaseView view, int shardId) {
-    byte[] value = view.get(Keyspace.NODE, encodeReplicaKey(shardId));
+  static CopyState readCopyState(DatabaseView view, int shardId) {
+    byte[] value = view.get(Keyspace.NODE, encodeCopyKey(shardId));
     try {
-      return value == null ? toReplicaState(0, LogPosition.NONE) : ReplicaState.parseFrom(value);
+      return value == null ? toCopyState(0, LogPosition.NONE) : CopyState.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("Corrupt replica state: shardId=" + shardId, e);
+      throw new UncheckedIOException("Corrupt copy state: shardId=" + shardId, e);
     }
   }
 
-  /** Records that this slot holds the replica's state as of {@code position}. */
+  /** Records that this slot holds the copy's state as of {@code position}. */
   void activate(DatabaseBatch batch, LogPosition position) {
     batch
         .newWriter(Keyspace.NODE)
-        .put(encodeReplicaKey(shardId), toReplicaState(slot, position).toByteArray());
+        .put(encodeCopyKey(shardId), toCopyState(slot, position).toByteArray());
   }
 
   void clear(Database database) {
@@ -51,15 +51,15 @@ record ShardKeyspaces(int shardId, int slot) {
     }
   }
 
-  private static ReplicaState toReplicaState(int slot, LogPosition position) {
-    return ReplicaState.newBuilder()
+  private static CopyState toCopyState(int slot, LogPosition position) {
+    return CopyState.newBuilder()
         .setKeyspace(slot)
         .setAppliedTerm(position.term())
         .setAppliedIndex(position.index())
         .build();
   }
 
-  private static byte[] encodeReplicaKey(int shardId) {
+  private static byte[] encodeCopyKey(int shardId) {
     return ("replica/" + shardId).getBytes(UTF_8);
   }
 }

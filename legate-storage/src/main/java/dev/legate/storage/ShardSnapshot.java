@@ -12,7 +12,7 @@ import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.PackFiles;
-import dev.legate.storage.proto.ReplicaState;
+import dev.legate.storage.proto.CopyState;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,7 +40,7 @@ public final class ShardSnapshot implements AutoCloseable {
   ShardSnapshot(ShardStore shard, DatabaseSnapshot view) {
     this.shard = shard;
     this.view = view;
-    ReplicaState state = ShardKeyspaces.readReplicaState(view, shard.getShardId());
+    CopyState state = ShardKeyspaces.readCopyState(view, shard.getShardId());
     this.keyspaces = new ShardKeyspaces(shard.getShardId(), state.getKeyspace());
     this.position = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
   }

@@ -10,7 +10,7 @@ import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
-import dev.legate.storage.proto.ReplicaState;
+import dev.legate.storage.proto.CopyState;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a shard. Any thread may read; {@link #commit}, {@link #importSnapshot} and {@link
+ * One copy of a shard. Any thread may read; {@link #commit}, {@link #importSnapshot} and {@link
  * #destroy} must not overlap each other.
  */
 public final class ShardStore {
@@ -67,7 +67,7 @@ public final class ShardStore {
     this.resources = resources;
     this.database = resources.database();
     this.maintenance = maintenance;
-    ReplicaState state = ShardKeyspaces.readReplicaState(database.latest(), shardId);
+    CopyState state = ShardKeyspaces.readCopyState(database.latest(), shardId);
     keyspaces = new ShardKeyspaces(shardId, state.getKeyspace());
     appliedPosition = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
     // RocksDB flushes what it recovers from its write-ahead log.
@@ -213,7 +213,7 @@ public final class ShardStore {
     return objectReader;
   }
 
-  /** Returns whether the replica has applied anything since the store was opened. */
+  /** Returns whether the copy has applied anything since the store was opened. */
   boolean hasAdvanced() {
     return !appliedPosition.equals(initialPosition);
   }

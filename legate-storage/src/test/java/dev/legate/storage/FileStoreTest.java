@@ -67,7 +67,7 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
-  void defersDeletionWhileAReplicaNeedsTheIndexAndSparesAFileThatIsUsedMeanwhile()
+  void defersDeletionWhileACopyNeedsTheIndexAndSparesAFileThatIsUsedMeanwhile()
       throws IOException {
     FileStore files = node.objects.files();
     files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));

@@ -78,7 +78,7 @@ public final class NodeAdministration {
       if (remaining == 0) {
         throw new RefusedException(Refusal.Code.INVALID, name + " is the last node of the site");
       }
-      if (remaining < PlacementPlanner.REPLICA_COUNT && !force) {
+      if (remaining < PlacementPlanner.COPY_COUNT && !force) {
         throw new RefusedException(
             Refusal.Code.INVALID,
             "without %s the site would have %d nodes and survive no failure; replace the node, or force the removal"

@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param shards the shards of which it is a member
  * @param movingShards the shards that are being created on it, or moving to it or away from it
- * @param problems by shard ID, why a replica does not serve requests
+ * @param problems by shard ID, why a copy does not serve requests
  */
 public record NodeDescription(
     NodeAddress address,

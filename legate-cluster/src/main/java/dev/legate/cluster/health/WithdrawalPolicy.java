@@ -17,7 +17,7 @@ final class WithdrawalPolicy {
   private static final int BASELINE_FACTOR = 3;
   private static final long MARGIN_MICROS = 8_000;
 
-  /** After a longer pause, the replicas need time to catch up. */
+  /** After a longer pause, the copies need time to catch up. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
 
   /** How long a node must be healthy to forget the withdrawals that its own load caused. */

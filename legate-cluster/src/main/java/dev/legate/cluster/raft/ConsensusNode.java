@@ -134,7 +134,7 @@ public final class ConsensusNode implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code node} has been silent for so long that its replicas should be rebuilt.
+   * Returns whether {@code node} has been silent for so long that its copies should be rebuilt.
    */
   public boolean isLost(String node) {
     return health.getSilence(node).compareTo(config.rebuildDelay()) >= 0;

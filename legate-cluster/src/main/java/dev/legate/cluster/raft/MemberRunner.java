@@ -241,7 +241,7 @@ final class MemberRunner implements AutoCloseable {
   private void requireRunning() throws IOException {
     Throwable cause = failure.get();
     if (cause != null) {
-      throw new IOException("the replica has stopped: " + cause, cause);
+      throw new IOException("the copy has stopped: " + cause, cause);
     }
   }
 }

@@ -68,7 +68,7 @@ final class CommandBatcher {
   private final DistributionSummary batchSizes;
   private final Counter overloads;
 
-  /** What the local replica had applied when the latest batch timed out. */
+  /** What the local copy had applied when the latest batch timed out. */
   private volatile Optional<LogPosition> stalledPosition = Optional.empty();
 
   CommandBatcher(

@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /**
- * Decides which {@link RetentionHolds hold} a replica requests from the shard's other nodes.
- * Without one, they could discard what follows a snapshot before this replica has applied it, again
+ * Decides which {@link RetentionHolds hold} a copy requests from the shard's other nodes.
+ * Without one, they could discard what follows a snapshot before this copy has applied it, again
  * and again.
  */
 final class HoldRequester {
@@ -18,7 +18,7 @@ final class HoldRequester {
   private long lastProcessedBytes;
   private boolean holding;
 
-  /** A replica that makes no progress for {@code progressTimeout} releases its hold. */
+  /** A copy that makes no progress for {@code progressTimeout} releases its hold. */
   HoldRequester(LongConsumer holdSender, Duration progressTimeout) {
     this.holdSender = holdSender;
     this.progressTimeout = progressTimeout;
@@ -32,7 +32,7 @@ final class HoldRequester {
     holdSender.accept(index);
   }
 
-  /** Renews or releases the hold. {@code processedBytes} grows while the replica progresses. */
+  /** Renews or releases the hold. {@code processedBytes} grows while the copy progresses. */
   synchronized void updateHold(boolean lagging, long appliedIndex, long processedBytes) {
     if (processedBytes != lastProcessedBytes) {
       lastProcessedBytes = processedBytes;

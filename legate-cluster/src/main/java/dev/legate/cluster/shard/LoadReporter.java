@@ -61,7 +61,7 @@ public final class LoadReporter {
             .setFreeBytes(context.store().getUnreservedBytes());
     for (Shard shard : shards.list()) {
       if (shard.isLeader() && shard.id() != SiteCluster.METADATA_SHARD_ID) {
-        report.putShards(shard.id(), measureProjects(shard.getReplica().store()));
+        report.putShards(shard.id(), measureProjects(shard.getCopy().store()));
       }
     }
     return report.build();

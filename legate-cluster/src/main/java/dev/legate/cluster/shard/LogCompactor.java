@@ -4,7 +4,7 @@ import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
 
-/** Purges a replica's Raft log, keeping between half and all of the configured retention. */
+/** Purges a copy's Raft log, keeping between half and all of the configured retention. */
 final class LogCompactor {
   private final ShardStore store;
   private final ShardApplier applier;

@@ -47,7 +47,7 @@ public final class PackCollector {
 
   public void collectPacks() throws IOException {
     for (Shard shard : shards.list()) {
-      ShardStore store = shard.findReplica().map(Replica::store).orElse(null);
+      ShardStore store = shard.findCopy().map(ShardCopy::store).orElse(null);
       if (store == null || store.obsoletePacks().isEmpty() || !shard.isServing()) {
         roundsByShard.remove(shard.id());
       } else {

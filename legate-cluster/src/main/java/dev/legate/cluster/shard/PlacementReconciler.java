@@ -61,7 +61,7 @@ public final class PlacementReconciler {
       forEachGroupInParallel(this::handOverGroup);
     }
     for (Shard shard : shards.list()) {
-      Optional<ConsensusGroup> group = shard.findReplica().flatMap(Replica::findGroup);
+      Optional<ConsensusGroup> group = shard.findCopy().flatMap(ShardCopy::findGroup);
       if (group.isEmpty() || !shard.isLeader()) {
         scheduledTransfers.remove(shard.id());
         removalDeadlines.remove(shard.id());
@@ -96,8 +96,8 @@ public final class PlacementReconciler {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Shard shard : shards.list()) {
         shard
-            .findReplica()
-            .flatMap(Replica::findGroup)
+            .findCopy()
+            .flatMap(ShardCopy::findGroup)
             .ifPresent(group -> executor.execute(() -> action.accept(shard.id(), group)));
       }
     }

@@ -79,7 +79,7 @@ public final class ProjectMover {
     long cutoffMillis = System.currentTimeMillis() - ShardRegistry.DELETION_DELAY.toMillis();
     for (Shard shard : shards.list()) {
       if (shard.isLeader()
-          && !ProjectPlacements.listUnsettled(shard.getReplica().store().reader()).isEmpty()) {
+          && !ProjectPlacements.listUnsettled(shard.getCopy().store().reader()).isEmpty()) {
         settleShard(shard, copy -> copy.getChangedAtMillis() < cutoffMillis);
       }
     }
@@ -91,7 +91,7 @@ public final class ProjectMover {
     while (count < Math.min(MAX_BATCH_PROJECT_COUNT, move.getProjectIdsCount())
         && byteCount < MAX_BATCH_BYTES) {
       byteCount +=
-          source.getReplica().store().objects(move.getProjectIds(count++)).measureDiskBytes();
+          source.getCopy().store().objects(move.getProjectIds(count++)).measureDiskBytes();
     }
     return count;
   }
@@ -104,7 +104,7 @@ public final class ProjectMover {
     try (Closer closer = Closer.create()) {
       Map<Long, ProjectExport> exports = new LinkedHashMap<>();
       for (long projectId : batch.getBatchList()) {
-        exports.put(projectId, closer.register(source.getReplica().store().openExport(projectId)));
+        exports.put(projectId, closer.register(source.getCopy().store().openExport(projectId)));
       }
       Stopwatch timer;
       int roundCount = 0;

@@ -129,7 +129,7 @@ public final class ProjectRouter {
 
   private List<CommandResult> submitToShard(Shard shard, List<Command> commands) {
     try {
-      // An entry that named a file which no replica has would stop the shard.
+      // An entry that named a file which no copy has would stop the shard.
       commands.forEach(
           command -> shard.replicateFiles(command.getProjectId(), command.getObjects()));
     } catch (RefusedException e) {

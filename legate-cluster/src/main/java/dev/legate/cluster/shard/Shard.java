@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One shard as seen from this node, which may or may not hold a replica of it. */
+/** One shard as seen from this node, which may or may not hold a copy of it. */
 public final class Shard {
   private static final String BACKUP_CHANNEL = "backups";
   private static final int ROUNDS_PER_EXPECTED_REFRESH = 10;
@@ -38,7 +38,7 @@ public final class Shard {
   private final CommandBatcher batcher;
   private final FileReplicator fileReplicator;
   private final Timer readTimer;
-  private volatile @Nullable Replica replica;
+  private volatile @Nullable ShardCopy copy;
   private int refreshCount;
 
   Shard(int id, NodeContext context) {
@@ -50,7 +50,7 @@ public final class Shard {
             id,
             context,
             client,
-            () -> findReplica().map(local -> local.applier().getAppliedPosition()));
+            () -> findCopy().map(local -> local.applier().getAppliedPosition()));
     fileReplicator = new FileReplicator(id, context);
     readTimer = context.meters().timer("legate.cluster.read");
   }
@@ -76,7 +76,7 @@ public final class Shard {
   }
 
   void replicateFile(long projectId, StoredFile file) {
-    Replica local = replica;
+    ShardCopy local = copy;
     if (local != null) {
       try {
         local.store().objects(projectId).files().linkFromOtherShard(file);
@@ -89,7 +89,7 @@ public final class Shard {
 
   /** Returns a snapshot with every write that was acknowledged before the call. */
   public ShardHandle read() {
-    Replica local = getReplica();
+    ShardCopy local = getCopy();
     MemberStatus leader = sync();
     ShardHandle handle = new ShardHandle(context.settings().site(), local.store());
     if (!ShardApplier.covers(handle.position(), leader)) {
@@ -101,16 +101,16 @@ public final class Shard {
 
   /** Returns whatever this node has applied, once it has caught up after its start. */
   public ShardHandle readStale() {
-    Replica local = getReplica();
+    ShardCopy local = getCopy();
     return local.hasCaughtUp() ? new ShardHandle(context.settings().site(), local.store()) : read();
   }
 
   /**
-   * Waits until the local replica has every acknowledged write, and returns the leader's status.
+   * Waits until the local copy has every acknowledged write, and returns the leader's status.
    */
   @CanIgnoreReturnValue
   public MemberStatus sync() {
-    Replica local = getReplica();
+    ShardCopy local = getCopy();
     Timer.Sample sample = Timer.start();
     Deadline deadline = Deadline.after(context.config().requestTimeout());
     MemberStatus leader = confirmLeader(deadline);
@@ -125,14 +125,14 @@ public final class Shard {
 
   /** Returns whether requests that read this shard should run on this node. */
   public boolean isServing() {
-    Replica local = replica;
+    ShardCopy local = copy;
     return local != null
         && local.isServing()
         && isSettledMember(context.topology().getPlacement(id), context.nodeName());
   }
 
   public boolean isLeader() {
-    Replica local = replica;
+    ShardCopy local = copy;
     return local != null && local.isLeading();
   }
 
@@ -147,7 +147,7 @@ public final class Shard {
             .filter(context.topology().getPlacement(id).getPreferredLeader()::equals)
             .filter(context.consensus().health()::isHealthy)
             .isPresent();
-    if (replica != null || !isExpected || ++refreshCount % ROUNDS_PER_EXPECTED_REFRESH == 0) {
+    if (copy != null || !isExpected || ++refreshCount % ROUNDS_PER_EXPECTED_REFRESH == 0) {
       client.refreshLeader();
     }
   }
@@ -190,16 +190,16 @@ public final class Shard {
     return batcher.getQueuedBytes();
   }
 
-  Optional<Replica> findReplica() {
-    return Optional.ofNullable(replica);
+  Optional<ShardCopy> findCopy() {
+    return Optional.ofNullable(copy);
   }
 
-  Replica getReplica() {
-    return findReplica().orElseThrow(this::createNotHeldRefusal);
+  ShardCopy getCopy() {
+    return findCopy().orElseThrow(this::createNotHeldRefusal);
   }
 
-  void setReplica(@Nullable Replica replica) {
-    this.replica = replica;
+  void setCopy(@Nullable ShardCopy copy) {
+    this.copy = copy;
   }
 
   /** A member that is being replaced stops receiving entries at a moment that it cannot know. */

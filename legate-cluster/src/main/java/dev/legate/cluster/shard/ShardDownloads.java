@@ -32,7 +32,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches what a replica lacks from the other nodes of its shard. */
+/** Fetches what a copy lacks from the other nodes of its shard. */
 final class ShardDownloads implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ShardDownloads.class);
 

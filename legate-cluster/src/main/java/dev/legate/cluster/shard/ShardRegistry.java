@@ -31,11 +31,11 @@ import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's shards. It starts and deletes replicas as the topology places them. */
+/** This node's shards. It starts and deletes copies as the topology places them. */
 public final class ShardRegistry implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ShardRegistry.class);
 
-  /** Lets fetches that are reading a replica or a project finish after it has moved away. */
+  /** Lets fetches that are reading a copy or a project finish after it has moved away. */
   static final Duration DELETION_DELAY = Duration.ofMinutes(10);
 
   private final NodeContext context;
@@ -47,18 +47,18 @@ public final class ShardRegistry implements AutoCloseable {
     Set<Integer> storedIds =
         new TreeSet<>(GroupDirectory.listGroupIds(context.settings().dataDirectory()));
     storedIds.add(SiteCluster.METADATA_SHARD_ID);
-    storedIds.forEach(id -> createReplica(get(id)));
-    registerGauge("legate.cluster.shards.held", shard -> shard.findReplica().isPresent() ? 1 : 0);
+    storedIds.forEach(id -> createCopy(get(id)));
+    registerGauge("legate.cluster.shards.held", shard -> shard.findCopy().isPresent() ? 1 : 0);
     registerGauge(
         "legate.cluster.shards.recovering",
-        shard -> shard.findReplica().flatMap(Replica::describeProblem).isPresent() ? 1 : 0);
+        shard -> shard.findCopy().flatMap(ShardCopy::describeProblem).isPresent() ? 1 : 0);
     registerGauge(
         "legate.cluster.shards.excluding",
         shard ->
             shard
-                    .findReplica()
-                    .filter(replica ->
-                        replica.applier().getExclusion().getPhase() == Exclusion.Phase.CONFIRMED)
+                    .findCopy()
+                    .filter(copy ->
+                        copy.applier().getExclusion().getPhase() == Exclusion.Phase.CONFIRMED)
                     .isPresent()
                 ? 1
                 : 0);
@@ -76,7 +76,7 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   public void start() {
-    listReplicas().forEach(Replica::start);
+    listCopies().forEach(ShardCopy::start);
   }
 
   public Shard get(int shardId) {
@@ -93,18 +93,18 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   /**
-   * Brings the set of local replicas in line with the topology. Returns whether a deletion is
+   * Brings the set of local copies in line with the topology. Returns whether a deletion is
    * pending.
    */
   public boolean reconcile(RunningRequests requests) throws IOException {
     context.topology().reload();
     for (Shard shard : Iterables.skip(list(), 1)) {
-      // An unused replica is deleted at once, because its node may be short of space.
+      // An unused copy is deleted at once, because its node may be short of space.
       scheduledDeletions.computeIfPresent(
           shard.id(),
           (id, deadline) -> requests.usesFilesOf(id) ? deadline : Deadline.after(Duration.ZERO));
       if (needsChange(shard, context.topology().getPlacement(shard.id()))) {
-        // Acting on an old topology could delete the wrong replica or found a shard a second time.
+        // Acting on an old topology could delete the wrong copy or found a shard a second time.
         get(SiteCluster.METADATA_SHARD_ID).sync();
         context.topology().reload();
         ShardPlacement placement = context.topology().getPlacement(shard.id());
@@ -116,37 +116,37 @@ public final class ShardRegistry implements AutoCloseable {
     return !scheduledDeletions.isEmpty();
   }
 
-  /** Tells the other nodes what the local replicas need, and purges what no node needs here. */
+  /** Tells the other nodes what the local copies need, and purges what no node needs here. */
   public void compactLogs() throws IOException {
-    listReplicas()
+    listCopies()
         .forEach(
-            replica -> replica.downloads().updateHold(!replica.isServing(), replica.applier()));
-    for (Replica replica : listReplicas()) {
-      Optional<ConsensusGroup> group = replica.findGroup();
+            copy -> copy.downloads().updateHold(!copy.isServing(), copy.applier()));
+    for (ShardCopy copy : listCopies()) {
+      Optional<ConsensusGroup> group = copy.findGroup();
       if (group.isPresent()) {
-        replica.compactor().compactIfDue(group.get());
+        copy.compactor().compactIfDue(group.get());
       }
     }
   }
 
-  /** Returns why each local replica that does not serve requests is waiting, by shard ID. */
+  /** Returns why each local copy that does not serve requests is waiting, by shard ID. */
   public Map<Integer, String> describeProblems() {
     Map<Integer, String> problems = new TreeMap<>();
     shards.forEach((id, shard) ->
         shard
-            .findReplica()
-            .flatMap(Replica::describeProblem)
+            .findCopy()
+            .flatMap(ShardCopy::describeProblem)
             .ifPresent(problem -> problems.put(id, problem)));
     return problems;
   }
 
   @Override
   public void close() {
-    Parallel.runAll(listReplicas(), Replica::close);
+    Parallel.runAll(listCopies(), ShardCopy::close);
   }
 
   private boolean needsChange(Shard shard, ShardPlacement placement) throws IOException {
-    boolean running = shard.findReplica().isPresent();
+    boolean running = shard.findCopy().isPresent();
     if (isHolder(placement)) {
       return !running || needsFounding(placement);
     }
@@ -155,9 +155,9 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   private void applyPlacement(Shard shard, ShardPlacement placement) throws IOException {
-    Optional<Replica> stopped = shard.findReplica();
-    shard.setReplica(null);
-    stopped.ifPresent(Replica::close);
+    Optional<ShardCopy> stopped = shard.findCopy();
+    shard.setCopy(null);
+    stopped.ifPresent(ShardCopy::close);
     GroupDirectory directory = context.consensus().getDirectory(shard.id());
     if (isHolder(placement)) {
       if (needsFounding(placement)) {
@@ -169,12 +169,12 @@ public final class ShardRegistry implements AutoCloseable {
         directory.delete();
       }
       scheduledDeletions.remove(shard.id());
-      createReplica(shard).start();
+      createCopy(shard).start();
     } else if (stopped.isPresent()) {
       scheduledDeletions.put(shard.id(), Deadline.after(DELETION_DELAY));
     } else {
       logger.info(
-          "Shard {}: deleting the replica, which has moved to {}",
+          "Shard {}: deleting the copy, which has moved to {}",
           shard.id(),
           placement.getMembersList());
       // The directory goes last, because after a restart it is the reminder to finish.
@@ -196,14 +196,14 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   @CanIgnoreReturnValue
-  private Replica createReplica(Shard shard) {
-    Replica replica = new Replica(shard.id(), context, shard.client());
-    shard.setReplica(replica);
-    return replica;
+  private ShardCopy createCopy(Shard shard) {
+    ShardCopy copy = new ShardCopy(shard.id(), context, shard.client());
+    shard.setCopy(copy);
+    return copy;
   }
 
-  private List<Replica> listReplicas() {
-    return shards.values().stream().flatMap(shard -> shard.findReplica().stream()).toList();
+  private List<ShardCopy> listCopies() {
+    return shards.values().stream().flatMap(shard -> shard.findCopy().stream()).toList();
   }
 
   private void registerGauge(String name, ToLongFunction<Shard> value) {

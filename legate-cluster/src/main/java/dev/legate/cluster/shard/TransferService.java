@@ -90,7 +90,7 @@ public final class TransferService {
   private Empty putHold(NodeIdentity caller, HoldRequest request) {
     shards
         .get(request.getShardId())
-        .getReplica()
+        .getCopy()
         .holds()
         .putHold(caller.node(), request.getIndex());
     return Empty.getDefaultInstance();
@@ -98,8 +98,8 @@ public final class TransferService {
 
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
-    Replica replica = shards.get(request.getShardId()).getReplica();
-    if (!replica
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    if (!copy
         .applier()
         .waitUntil(
             applied -> applied.index() >= request.getMinimumIndex(),
@@ -111,16 +111,16 @@ public final class TransferService {
     OutputStream output = new BufferedOutputStream(new ChunkOutputStream(stream), CHUNK_BYTES);
     switch (request.getContentCase()) {
       case FILE ->
-          writeFile(replica.store().objects(request.getProjectId()), request.getFile(), output);
+          writeFile(copy.store().objects(request.getProjectId()), request.getFile(), output);
       case SNAPSHOT ->
-          writeSnapshot(replica, receiveRemainder(request, stream).getReceivedFilesList(), output);
+          writeSnapshot(copy, receiveRemainder(request, stream).getReceivedFilesList(), output);
       case STATE -> {
         var known = new KnownChunks(receiveRemainder(request, stream).getKnownChunks());
-        try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
+        try (ShardSnapshot snapshot = copy.store().openSnapshot()) {
           StateChunks.split(snapshot, known, output);
         }
       }
-      case ALL_OBJECTS -> replica.store().objects(request.getProjectId()).writeAllObjects(output);
+      case ALL_OBJECTS -> copy.store().objects(request.getProjectId()).writeAllObjects(output);
       case CONTENT_NOT_SET ->
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
     }
@@ -147,9 +147,9 @@ public final class TransferService {
   }
 
   private static void writeSnapshot(
-      Replica replica, List<SnapshotFrame.File> receivedFiles, OutputStream output)
+      ShardCopy copy, List<SnapshotFrame.File> receivedFiles, OutputStream output)
       throws IOException {
-    try (ShardSnapshot snapshot = replica.store().openSnapshot()) {
+    try (ShardSnapshot snapshot = copy.store().openSnapshot()) {
       snapshot.writeTo(output, receivedFiles);
     }
   }
@@ -160,7 +160,7 @@ public final class TransferService {
     Future<?> download =
         shards
             .get(request.getShardId())
-            .getReplica()
+            .getCopy()
             .downloads()
             .startFileDownload(request, Optional.of(caller.node()));
     while (true) {
@@ -177,12 +177,12 @@ public final class TransferService {
   }
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
-    Replica replica = shards.get(request.getShardId()).getReplica();
-    replica
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    copy
         .applier()
         .waitUntil(applied -> applied.index() > request.getIndex(), Deadline.after(LONG_POLL_TIME));
     Optional<List<CommittedEntry>> entries =
-        replica
+        copy
             .findGroup()
             .orElseThrow(
                 () -> new RefusedException(Refusal.Code.UNAVAILABLE, "the source has no open log"))
@@ -191,7 +191,7 @@ public final class TransferService {
             .filter(found ->
                 found.stream()
                     .map(CommittedEntry::getContent)
-                    .noneMatch(replica.applier()::hasEarlierFormat));
+                    .noneMatch(copy.applier()::hasEarlierFormat));
     return ReadLogResponse.newBuilder()
         .addAllEntries(entries.orElse(List.of()))
         .setSnapshotRequired(entries.isEmpty())

@@ -1,2 +1,2 @@
-/** Shards as one node sees them: submitting, applying, reading, and the life of a replica. */
+/** Shards as one node sees them: submitting, applying, reading, and the life of a copy. */
 package dev.legate.cluster.shard;

@@ -30,7 +30,7 @@ final class DiskSpace {
    *
    * @param measured the topology at the time of the measurement
    * @param freeBytes by node; negative for a node that has used part of its reserve
-   * @param shardBytes the size of one replica, by shard ID
+   * @param shardBytes the size of one copy, by shard ID
    */
   DiskSpace(Topology measured, Map<String, Long> freeBytes, IntToLongFunction shardBytes) {
     this.measured = measured;

@@ -27,16 +27,16 @@ record PlacementPlan(Topology.Builder topology, List<String> destinations, DiskS
                 && hasSpace(node, shard.getId(), freeFraction));
   }
 
-  /** Completes {@code kept} with the nodes that have space and the fewest replicas. */
+  /** Completes {@code kept} with the nodes that have space and the fewest copies. */
   List<String> fillMembers(int shardId, List<String> kept) {
     List<String> members = new ArrayList<>(kept);
-    for (int count = kept.size(); count < PlacementPlanner.REPLICA_COUNT; count++) {
+    for (int count = kept.size(); count < PlacementPlanner.COPY_COUNT; count++) {
       destinations.stream()
           .filter(node -> !members.contains(node) && hasSpace(node, shardId, 0))
           .min(
               Comparator.comparing(
                       (String node) -> !hasSpace(node, shardId, DiskSpace.PREFERRED_FREE_FRACTION))
-                  .thenComparingLong(this::countReplicas))
+                  .thenComparingLong(this::countCopies))
           .ifPresent(members::add);
     }
     return members;
@@ -70,7 +70,7 @@ record PlacementPlan(Topology.Builder topology, List<String> destinations, DiskS
     return disks.hasSpace(topology, node, disks.getShardBytes(shardId), freeFraction);
   }
 
-  private long countReplicas(String node) {
+  private long countCopies(String node) {
     return countShards(shard -> Placements.listDesiredMembers(shard).contains(node));
   }
 

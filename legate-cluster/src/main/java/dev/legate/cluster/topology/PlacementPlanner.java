@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** Decides where shards belong. It has no state beyond one plan and does no I/O. */
 public final class PlacementPlanner {
-  public static final int REPLICA_COUNT = 3;
+  public static final int COPY_COUNT = 3;
 
   private static final double SPEED_TOLERANCE = 0.1;
 
@@ -53,7 +53,7 @@ public final class PlacementPlanner {
             .toList();
     List<String> lost = nodes.stream().filter(input.lostNodes()::contains).toList();
     // Without spare nodes, a shard keeps its lost member in case that returns.
-    lostNodes = nodes.size() - lost.size() >= REPLICA_COUNT ? lost : List.of();
+    lostNodes = nodes.size() - lost.size() >= COPY_COUNT ? lost : List.of();
     stayingNodes = nodes.stream().filter(node -> !lostNodes.contains(node)).toList();
     plan =
         new PlacementPlan(
@@ -78,7 +78,7 @@ public final class PlacementPlanner {
         Topology.newBuilder()
             .setSite(site)
             .setShardsPerThreeNodes(
-                Math.max(1, shardCount * REPLICA_COUNT / Math.max(REPLICA_COUNT, nodes.size())));
+                Math.max(1, shardCount * COPY_COUNT / Math.max(COPY_COUNT, nodes.size())));
     nodes.stream()
         .sorted(Comparator.comparing(NodeAddress::name))
         .map(SiteTopology::toTopologyNode)
@@ -101,7 +101,7 @@ public final class PlacementPlanner {
   static Topology planNextSteps(Input input) {
     PlacementPlanner planner = new PlacementPlanner(input);
     planner.topology.getShardsBuilderList().forEach(planner.plan::ensureLeader);
-    planner.topology.getShardsBuilderList().forEach(planner::restoreReplicaCount);
+    planner.topology.getShardsBuilderList().forEach(planner::restoreCopyCount);
     planner.updateSpeeds(input.nodeSpeeds());
     input.loads().ifPresent(planner::balanceSite);
     planner.dropEmptiedNodes();
@@ -157,11 +157,11 @@ public final class PlacementPlanner {
   private void splitOrAddShards(ProjectLoads loads) {
     int usualCount =
         Math.clamp(
-            (long) stayingNodes.size() * topology.getShardsPerThreeNodes() / REPLICA_COUNT,
+            (long) stayingNodes.size() * topology.getShardsPerThreeNodes() / COPY_COUNT,
             1,
             UniqueIds.MAX_SHARD_COUNT - 1);
     Optional<ProjectMove.Builder> split =
-        stayingNodes.size() > REPLICA_COUNT && topology.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
+        stayingNodes.size() > COPY_COUNT && topology.getShardsCount() < UniqueIds.MAX_SHARD_COUNT
             ? ShardSplitter.planSplit(
                 loads, topology.getShardsCount() - 1, usualCount, this::canSplit)
             : Optional.empty();
@@ -188,14 +188,14 @@ public final class PlacementPlanner {
   private void addShards(int projectShardCount) {
     while (topology.getShardsCount() <= projectShardCount) {
       List<String> members = plan.fillMembers(topology.getShardsCount(), List.of());
-      if (members.size() < Math.clamp(stayingNodes.size(), 1, REPLICA_COUNT)) {
+      if (members.size() < Math.clamp(stayingNodes.size(), 1, COPY_COUNT)) {
         return;
       }
       plan.addShard(members);
     }
   }
 
-  private void restoreReplicaCount(ShardPlacement.Builder shard) {
+  private void restoreCopyCount(ShardPlacement.Builder shard) {
     List<String> desired = Placements.listDesiredMembers(shard);
     List<String> filled =
         plan.fillMembers(shard.getId(), desired.stream().filter(stayingNodes::contains).toList());

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 public final class Placements {
   private Placements() {}
 
-  /** Returns the nodes that keep a replica: the members, and those that are about to become one. */
+  /** Returns the nodes that keep a copy: the members, and those that are about to become one. */
   public static Set<String> listHolders(ShardPlacement shard) {
     Set<String> holders = new LinkedHashSet<>(shard.getMembersList());
     holders.addAll(shard.getTargetMembersList());

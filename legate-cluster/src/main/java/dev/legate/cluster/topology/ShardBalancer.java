@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** Moves replicas off full disks, and replicas and leaders to the nodes with less load. */
+/** Moves copies off full disks, and copies and leaders to the nodes with less load. */
 final class ShardBalancer {
   private record Step(ShardPlacement.Builder shard, Roles roles, double netGain) {}
 

@@ -36,7 +36,7 @@ public final class TopologyController {
   private final IntFunction<GroupClient> clients;
   private final Optional<Topology> foundingTopology;
 
-  /** The input rarely changes between rounds, and a plan compares every replica with every node. */
+  /** The input rarely changes between rounds, and a plan compares every copy with every node. */
   private final LoadingCache<PlacementPlanner.Input, Topology> plans =
       CacheBuilder.newBuilder()
           .maximumSize(2)

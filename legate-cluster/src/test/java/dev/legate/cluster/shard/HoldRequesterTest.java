@@ -12,7 +12,7 @@ class HoldRequesterTest {
   private final List<Long> sentIndexes = new ArrayList<>();
 
   @Test
-  void holdAdvancesWithTheReplicaAndIsReleasedOnce() {
+  void holdAdvancesWithTheCopyAndIsReleasedOnce() {
     HoldRequester requester = new HoldRequester(sentIndexes::add, Duration.ofDays(1));
     requester.updateHold(/* lagging= */ false, 5, 100);
     requester.beginSnapshot(40);
@@ -25,7 +25,7 @@ class HoldRequesterTest {
   }
 
   @Test
-  void replicaWithoutProgressReleasesItsHold() {
+  void copyWithoutProgressReleasesItsHold() {
     HoldRequester requester = new HoldRequester(sentIndexes::add, Duration.ofSeconds(-1));
     requester.beginSnapshot(40);
     requester.updateHold(/* lagging= */ true, 5, 0);

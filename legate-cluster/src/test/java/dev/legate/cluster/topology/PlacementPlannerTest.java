@@ -35,7 +35,7 @@ class PlacementPlannerTest {
     site.runToCompletion();
 
     assertThat(site.sizes.rowKeySet()).hasSize(24);
-    assertThat(countReplicas(site)).hasSize(12).allMatch(count -> count >= 5 && count <= 7);
+    assertThat(countCopies(site)).hasSize(12).allMatch(count -> count >= 5 && count <= 7);
     assertThat(countLeaders(site)).hasSize(12).allMatch(count -> count <= 3);
   }
 
@@ -64,7 +64,7 @@ class PlacementPlannerTest {
     site.requestCounts.put(1L, 200.0);
 
     assertThat(site.planNextSteps()).isEqualTo(site.topology);
-    assertThat(countReplicas(site)).containsOnly(6);
+    assertThat(countCopies(site)).containsOnly(6);
     assertThat(countLeaders(site)).containsOnly(2);
   }
 
@@ -185,7 +185,7 @@ class PlacementPlannerTest {
   }
 
   @Test
-  void rebuildsFewReplicasAtOnceAndOnlyOnSpareNodes() {
+  void rebuildsFewCopiesAtOnceAndOnlyOnSpareNodes() {
     assertThat(listRebuildingShards(3, "node-0")).isEmpty();
     assertThat(listRebuildingShards(4, "node-0", "node-1")).isEmpty();
 
@@ -234,7 +234,7 @@ class PlacementPlannerTest {
         .toList();
   }
 
-  private static List<Integer> countReplicas(PlannedSite site) {
+  private static List<Integer> countCopies(PlannedSite site) {
     return countOccurrences(
         site.listShards().stream().flatMap(shard -> shard.getMembersList().stream()));
   }

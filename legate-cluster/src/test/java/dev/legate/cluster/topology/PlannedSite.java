@@ -62,7 +62,7 @@ final class PlannedSite {
   }
 
   long getUsedBytes(String node) {
-    return sumReplicaBytes(topology, node);
+    return sumCopyBytes(topology, node);
   }
 
   Topology planNextSteps() {
@@ -77,14 +77,14 @@ final class PlannedSite {
             topology, Optional.of(loads), disks, nodeSpeeds, lostNodes, lostNodes));
   }
 
-  /** Fails if a node runs out of space while it has both its old and its new replicas. */
+  /** Fails if a node runs out of space while it has both its old and its new copies. */
   void runToCompletion() {
     Topology previous;
     do {
       previous = topology;
       Topology plan = planNextSteps();
       for (String node : listNodes()) {
-        long peakBytes = sumReplicaBytes(plan, node);
+        long peakBytes = sumCopyBytes(plan, node);
         if (peakBytes > getUsedBytes(node)) {
           assertThat(peakBytes).isLessThanOrEqualTo(capacities.getOrDefault(node, Long.MAX_VALUE));
           movedBytes += peakBytes - getUsedBytes(node);
@@ -112,7 +112,7 @@ final class PlannedSite {
     return plan.clearMove().build();
   }
 
-  private long sumReplicaBytes(Topology plan, String node) {
+  private long sumCopyBytes(Topology plan, String node) {
     return plan.getShardsList().stream()
         .filter(shard -> Placements.listHolders(shard).contains(node))
         .flatMap(shard -> sizes.row(shard.getId()).values().stream())

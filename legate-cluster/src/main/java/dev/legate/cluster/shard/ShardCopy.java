@@ -27,11 +27,11 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's copy of one shard running: it opens the Raft member, reopens it after a
  * failure, and refills it from a snapshot when the log cannot bring it up to date.
  *
- * <p>Every node has a replica of the metadata shard. One that is not a voter follows the leader's
+ * <p>Every node has a copy of the metadata shard. One that is not a voter follows the leader's
  * committed entries instead.
  */
-final class Replica implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(Replica.class);
+final class ShardCopy implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_SUPERVISION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
@@ -58,7 +58,7 @@ final class Replica implements AutoCloseable {
   private Duration reopenDelay = Duration.ZERO;
   private Deadline admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
 
-  Replica(int shardId, NodeContext context, GroupClient client) {
+  ShardCopy(int shardId, NodeContext context, GroupClient client) {
     this.shardId = shardId;
     this.context = context;
     this.client = client;
@@ -79,7 +79,7 @@ final class Replica implements AutoCloseable {
     compactor = new LogCompactor(store, applier, holds, context.config().raftLogRetentionBytes());
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
     supervisor =
-        context.scheduler().createTask("replica-" + shardId, Duration.ZERO, this::supervise);
+        context.scheduler().createTask("copy-" + shardId, Duration.ZERO, this::supervise);
   }
 
   void start() {
@@ -130,7 +130,7 @@ final class Replica implements AutoCloseable {
     return leading;
   }
 
-  /** Returns why this replica does not serve requests, or empty if it does. */
+  /** Returns why this copy does not serve requests, or empty if it does. */
   Optional<String> describeProblem() {
     return findGroup()
         .flatMap(ConsensusGroup::describeRecovery)
@@ -140,7 +140,7 @@ final class Replica implements AutoCloseable {
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
     Predicate<LogPosition> isCovered = position -> ShardApplier.covers(position, leader);
-    // Later requests go to other replicas until a read, such as the supervisor's, is fast again.
+    // Later requests go to other copies until a read, such as the supervisor's, is fast again.
     lagging =
         !applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)));
     boolean covered = applier.waitUntil(isCovered, deadline);
@@ -216,7 +216,7 @@ final class Replica implements AutoCloseable {
     }
     if (failure.isPresent()) {
       closeGroup();
-      throw new IOException("The replica of shard " + shardId + " stopped", failure.get());
+      throw new IOException("The copy of shard " + shardId + " stopped", failure.get());
     }
     setLeading(current.getStatus().getLeading());
     if (shardId == SiteCluster.METADATA_SHARD_ID && isOutsideMembership()) {
