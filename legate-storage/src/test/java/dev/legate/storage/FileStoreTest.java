@@ -67,8 +67,7 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
-  void defersDeletionWhileACopyNeedsTheIndexAndSparesAFileThatIsUsedMeanwhile()
-      throws IOException {
+  void defersDeletionWhileACopyNeedsTheIndexAndSparesAFileThatIsUsedMeanwhile() throws IOException {
     FileStore files = node.objects.files();
     files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));

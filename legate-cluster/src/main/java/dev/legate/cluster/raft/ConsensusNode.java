@@ -133,9 +133,7 @@ public final class ConsensusNode implements AutoCloseable {
     return health;
   }
 
-  /**
-   * Returns whether {@code node} has been silent for so long that its copies should be rebuilt.
-   */
+  /** Returns whether {@code node} has been silent for so long that its copies should be rebuilt. */
   public boolean isLost(String node) {
     return health.getSilence(node).compareTo(config.rebuildDelay()) >= 0;
   }

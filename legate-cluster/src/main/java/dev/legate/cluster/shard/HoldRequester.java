@@ -6,9 +6,8 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /**
- * Decides which {@link RetentionHolds hold} a copy requests from the shard's other nodes.
- * Without one, they could discard what follows a snapshot before this copy has applied it, again
- * and again.
+ * Decides which {@link RetentionHolds hold} a copy requests from the shard's other nodes. Without
+ * one, they could discard what follows a snapshot before this copy has applied it, again and again.
  */
 final class HoldRequester {
   private final LongConsumer holdSender;

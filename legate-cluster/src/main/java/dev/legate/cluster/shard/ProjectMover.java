@@ -90,8 +90,7 @@ public final class ProjectMover {
     long byteCount = 0;
     while (count < Math.min(MAX_BATCH_PROJECT_COUNT, move.getProjectIdsCount())
         && byteCount < MAX_BATCH_BYTES) {
-      byteCount +=
-          source.getCopy().store().objects(move.getProjectIds(count++)).measureDiskBytes();
+      byteCount += source.getCopy().store().objects(move.getProjectIds(count++)).measureDiskBytes();
     }
     return count;
   }

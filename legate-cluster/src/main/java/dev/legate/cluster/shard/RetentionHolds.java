@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * What a copy retains for others: the entries and files that another copy needs to catch up,
- * and the files that a backup has listed. A node that is short of disk space retains nothing.
+ * What a copy retains for others: the entries and files that another copy needs to catch up, and
+ * the files that a backup has listed. A node that is short of disk space retains nothing.
  */
 final class RetentionHolds {
   /** The index that holds nothing. */

@@ -105,9 +105,7 @@ public final class Shard {
     return local.hasCaughtUp() ? new ShardHandle(context.settings().site(), local.store()) : read();
   }
 
-  /**
-   * Waits until the local copy has every acknowledged write, and returns the leader's status.
-   */
+  /** Waits until the local copy has every acknowledged write, and returns the leader's status. */
   @CanIgnoreReturnValue
   public MemberStatus sync() {
     ShardCopy local = getCopy();

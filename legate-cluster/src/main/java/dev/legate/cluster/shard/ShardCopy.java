@@ -78,8 +78,7 @@ final class ShardCopy implements AutoCloseable {
     store.retainFilesFrom(holds::getFileIndex);
     compactor = new LogCompactor(store, applier, holds, context.config().raftLogRetentionBytes());
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
-    supervisor =
-        context.scheduler().createTask("copy-" + shardId, Duration.ZERO, this::supervise);
+    supervisor = context.scheduler().createTask("copy-" + shardId, Duration.ZERO, this::supervise);
   }
 
   void start() {

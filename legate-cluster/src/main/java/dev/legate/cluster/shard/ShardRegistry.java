@@ -118,9 +118,7 @@ public final class ShardRegistry implements AutoCloseable {
 
   /** Tells the other nodes what the local copies need, and purges what no node needs here. */
   public void compactLogs() throws IOException {
-    listCopies()
-        .forEach(
-            copy -> copy.downloads().updateHold(!copy.isServing(), copy.applier()));
+    listCopies().forEach(copy -> copy.downloads().updateHold(!copy.isServing(), copy.applier()));
     for (ShardCopy copy : listCopies()) {
       Optional<ConsensusGroup> group = copy.findGroup();
       if (group.isPresent()) {

@@ -88,19 +88,14 @@ public final class TransferService {
   }
 
   private Empty putHold(NodeIdentity caller, HoldRequest request) {
-    shards
-        .get(request.getShardId())
-        .getCopy()
-        .holds()
-        .putHold(caller.node(), request.getIndex());
+    shards.get(request.getShardId()).getCopy().holds().putHold(caller.node(), request.getIndex());
     return Empty.getDefaultInstance();
   }
 
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
     ShardCopy copy = shards.get(request.getShardId()).getCopy();
-    if (!copy
-        .applier()
+    if (!copy.applier()
         .waitUntil(
             applied -> applied.index() >= request.getMinimumIndex(),
             Deadline.after(SILENCE_TIMEOUT))) {
@@ -178,12 +173,10 @@ public final class TransferService {
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
     ShardCopy copy = shards.get(request.getShardId()).getCopy();
-    copy
-        .applier()
+    copy.applier()
         .waitUntil(applied -> applied.index() > request.getIndex(), Deadline.after(LONG_POLL_TIME));
     Optional<List<CommittedEntry>> entries =
-        copy
-            .findGroup()
+        copy.findGroup()
             .orElseThrow(
                 () -> new RefusedException(Refusal.Code.UNAVAILABLE, "the source has no open log"))
             .readEntriesAfter(new LogPosition(request.getTerm(), request.getIndex()))

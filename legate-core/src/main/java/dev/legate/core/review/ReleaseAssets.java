@@ -12,10 +12,17 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.WriteStamp;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Reads and writes the files of releases. Any site changes them, and the latest change wins. */
+/**
+ * Reads and writes the files of releases. Any site changes them, and the latest edit of each field
+ * wins.
+ */
 public final class ReleaseAssets {
   private static final int MAX_ASSET_COUNT = 1000;
 
@@ -89,16 +96,31 @@ public final class ReleaseAssets {
     context.result().addReviewsBuilder().addCreatedIds(asset.getId());
   }
 
-  static void applyAsset(MutableTables tables, ReleaseAsset asset) {
-    ReleaseAsset stored = tables.find(ASSETS, Key.of(asset.getId())).orElse(asset);
-    if (StampOrder.ASCENDING.compare(stored.getUpdated(), asset.getUpdated()) <= 0) {
-      tables.put(ASSETS, Key.of(asset.getId()), asset);
-      tables.delete(IDS_BY_NAME, createNameKey(stored));
-      tables.putOrDelete(IDS_BY_NAME, createNameKey(asset), asset.getId(), !asset.getDeleted());
-    }
+  static void applyAsset(MutableTables tables, ReleaseAsset change) {
+    ReleaseAsset stored = tables.find(ASSETS, Key.of(change.getId())).orElse(change);
+    ReleaseAsset asset = mergeEdit(stored, change);
+    tables.put(ASSETS, Key.of(asset.getId()), asset);
+    tables.delete(IDS_BY_NAME, createNameKey(stored));
+    tables.putOrDelete(IDS_BY_NAME, createNameKey(asset), asset.getId(), !asset.getDeleted());
   }
 
   private static Key createNameKey(ReleaseAsset asset) {
     return Key.of(asset.getReleaseId()).add(asset.getName()).add(asset.getId());
+  }
+
+  private static ReleaseAsset mergeEdit(ReleaseAsset stored, ReleaseAsset edit) {
+    ReleaseAsset.Builder merged =
+        stored.toBuilder()
+            .setUpdated(
+                Collections.max(
+                    List.of(stored.getUpdated(), edit.getUpdated()), StampOrder.ASCENDING));
+    Map<String, WriteStamp> stamps =
+        FieldStamps.mergeEdit(
+            merged,
+            stored.getFieldStampsMap(),
+            edit,
+            edit.getFieldStampsMap().keySet(),
+            edit.getUpdated());
+    return merged.clearFieldStamps().putAllFieldStamps(stamps).build();
   }
 }

@@ -10,8 +10,11 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.WriteStamp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -93,15 +96,10 @@ public final class Releases {
     context.result().addReviewsBuilder().addCreatedIds(release.getId());
   }
 
-  static void applyRelease(MutableTables tables, Release release) {
-    long id = release.getId();
-    if (tables
-        .find(ReviewTables.RELEASES, Key.of(id))
-        .filter(
-            stored -> StampOrder.ASCENDING.compare(stored.getUpdated(), release.getUpdated()) > 0)
-        .isPresent()) {
-      return;
-    }
+  static void applyRelease(MutableTables tables, Release change) {
+    long id = change.getId();
+    Release release =
+        mergeEdit(tables.find(ReviewTables.RELEASES, Key.of(id)).orElse(change), change);
     tables.put(ReviewTables.RELEASES, Key.of(id), release);
     tables.putOrDelete(
         ReviewTables.RELEASE_IDS_BY_TAG,
@@ -113,5 +111,21 @@ public final class Releases {
         Key.of(release.getCreated().getLogicalTime()).add(id),
         id,
         !release.getDeleted());
+  }
+
+  private static Release mergeEdit(Release stored, Release edit) {
+    Release.Builder merged =
+        stored.toBuilder()
+            .setUpdated(
+                Collections.max(
+                    List.of(stored.getUpdated(), edit.getUpdated()), StampOrder.ASCENDING));
+    Map<String, WriteStamp> stamps =
+        FieldStamps.mergeEdit(
+            merged,
+            stored.getFieldStampsMap(),
+            edit,
+            edit.getFieldStampsMap().keySet(),
+            edit.getUpdated());
+    return merged.clearFieldStamps().putAllFieldStamps(stamps).build();
   }
 }

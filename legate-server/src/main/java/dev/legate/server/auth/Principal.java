@@ -39,7 +39,11 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
 
   public void requireScope(TokenScope scope) {
     if (!scopes.contains(scope)) {
-      throw new RefusedException(Code.FORBIDDEN, "the access token lacks the scope " + scope);
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          isDeployKey()
+              ? "the deploy key is read-only"
+              : "the access token lacks the scope " + scope);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.review.FieldStamps;
 import dev.legate.core.review.ReleaseAssets;
 import dev.legate.core.review.Releases;
 import dev.legate.server.auth.ProjectAccess;
@@ -54,7 +55,9 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
             "browser_download_url",
             request.getHtmlUrl()
                 + "/releases/download/"
-                + CommitJson.escapePath(release.getTagName() + "/" + asset.getName()))
+                + CommitJson.escapePath(release.getTagName() + "/" + asset.getName())
+                + "?id="
+                + asset.getId())
         .put("name", asset.getName())
         .put("label", asset.getLabel())
         .put("state", "uploaded")
@@ -116,17 +119,24 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
 
   private void updateAsset(RepositoryRequest request) {
     AssetInput input = request.context().readBody(AssetInput.class);
-    ReleaseAsset.Builder asset = requireAsset(request).toBuilder();
+    ReleaseAsset original = requireAsset(request);
+    ReleaseAsset.Builder asset = original.toBuilder();
     Optional.ofNullable(input.name()).ifPresent(asset::setName);
     Optional.ofNullable(input.label()).ifPresent(asset::setLabel);
-    request.context().respond(putAsset(request, asset));
+    request.context().respond(putAsset(request, markEdits(original, asset)));
   }
 
   private void deleteAsset(RepositoryRequest request) {
     if (request.view().log().findResult(request.context().requestId()).isEmpty()) {
-      putAsset(request, requireAsset(request).toBuilder().setDeleted(true));
+      ReleaseAsset original = requireAsset(request);
+      putAsset(request, markEdits(original, original.toBuilder().setDeleted(true)));
     }
     request.context().respondNoContent();
+  }
+
+  private static ReleaseAsset.Builder markEdits(
+      ReleaseAsset original, ReleaseAsset.Builder edited) {
+    return edited.clearFieldStamps().putAllFieldStamps(FieldStamps.markEdits(original, edited));
   }
 
   @CanIgnoreReturnValue

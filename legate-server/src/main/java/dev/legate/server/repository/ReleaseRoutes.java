@@ -10,6 +10,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.FieldStamps;
 import dev.legate.core.review.ReleaseAssets;
 import dev.legate.core.review.Releases;
 import dev.legate.server.auth.Permission;
@@ -45,7 +46,7 @@ final class ReleaseRoutes {
       Optional.ofNullable(body).ifPresent(release::setBody);
       Optional.ofNullable(draft).ifPresent(release::setDraft);
       Optional.ofNullable(prerelease).ifPresent(release::setPrerelease);
-      return release.build();
+      return markEdits(base, release);
     }
   }
 
@@ -150,10 +151,17 @@ final class ReleaseRoutes {
       store.execute(
           context.access(),
           ReviewCommand.newBuilder()
-              .setPutRelease(release.toBuilder().clearBody().setDeleted(true)),
+              .setPutRelease(markEdits(release, release.toBuilder().clearBody().setDeleted(true))),
           context.requestId());
     }
     context.respondNoContent();
+  }
+
+  private static Release markEdits(Release original, Release.Builder edited) {
+    return edited
+        .clearFieldStamps()
+        .putAllFieldStamps(FieldStamps.markEdits(original, edited))
+        .build();
   }
 
   static Optional<Release> findById(RepositoryRequest request) {

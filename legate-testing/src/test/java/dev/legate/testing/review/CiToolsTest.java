@@ -105,9 +105,16 @@ class CiToolsTest {
     for (TestSite site : fixture.cluster.sites()) {
       site.api(fixture.asha).patch(path + "/" + id, Map.of("body", site.name()));
     }
+    fixture.cluster.replica().api(fixture.asha).patch(path + "/" + id, Map.of("name", "First"));
+    fixture.primary.api(fixture.asha).patch(path + "/" + id, Map.of("prerelease", true));
     fixture.cluster.healLink();
     fixture.cluster.awaitConvergence();
 
+    for (TestSite site : fixture.cluster.sites()) {
+      var release = site.api(fixture.asha).get(path + "/" + id);
+      assertThat(release.path("name").asText()).isEqualTo("First");
+      assertThat(release.path("prerelease").asBoolean()).isTrue();
+    }
     assertThat(asha.get(path).findValuesAsText("body"))
         .containsExactly(
             fixture.primary.api(fixture.asha).get(path + "/tags/v1").path("body").asText());

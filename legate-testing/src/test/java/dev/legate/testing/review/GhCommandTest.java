@@ -154,6 +154,9 @@ class GhCommandTest {
     assertThat(download.headers().firstValue("Content-Type")).contains("application/octet-stream");
     assertThat(session.get(getPath.apply("/0/assets/0/browser_download_url")).body())
         .contains("no release for the tag v2");
+    String pathWithId = getPath.apply("/1/assets/0/browser_download_url") + "?id=";
+    assertThat(session.get(pathWithId + releases.at("/1/assets/0/id")).body()).isEqualTo("new\n");
+    assertThat(session.get(pathWithId + releases.at("/0/assets/0/id")).statusCode()).isEqualTo(404);
     assertThat(
             fixture
                 .primary

@@ -48,7 +48,7 @@ class DeployKeyTest {
 
     git.run("pull", "origin", "main");
     assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/a").stderr())
-        .contains("lacks the scope");
+        .contains("the deploy key is read-only");
     assertThat(git.tryRun("ls-remote", node.sshRemoteUrl(internal)).stderr())
         .contains("Repository not found");
     assertThat(ssh.run("ssh", node, "git@" + node.url().getHost(), "login").stderr())

@@ -11,11 +11,13 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.lfs.LfsService;
+import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A project's releases and their files. */
 public record ReleasePages(PageRenderer pages) {
@@ -59,15 +61,29 @@ public record ReleasePages(PageRenderer pages) {
   }
 
   private static void sendAsset(RequestContext request, ProjectHandle project) throws IOException {
+    ReleaseAsset asset =
+        findAsset(request, project.view())
+            .filter(found ->
+                !found.getDeleted()
+                    && new Releases(project.view())
+                        .findRelease(found.getReleaseId())
+                        .filter(release -> isVisible(request, release))
+                        .isPresent())
+            .orElseThrow(() -> HttpError.notFound("This release has no such file"));
+    LfsService.sendAttachment(request, project, asset.getSha256(), asset.getName());
+  }
+
+  /** Links carry the ID, because two sites can each upload an asset with one name. */
+  private static Optional<ReleaseAsset> findAsset(RequestContext request, ProjectView view) {
+    Form query = Form.fromQuery(request);
+    if (query.has("id")) {
+      return new ReleaseAssets(view).findAsset(query.getLong("id"));
+    }
     String tagAndName = request.pathParam("asset");
     int separator = tagAndName.lastIndexOf('/');
     Release release =
-        requireRelease(request, project.view(), tagAndName.substring(0, Math.max(0, separator)));
-    ReleaseAsset asset =
-        new ReleaseAssets(project.view())
-            .findByName(release.getId(), tagAndName.substring(separator + 1))
-            .orElseThrow(() -> HttpError.notFound("This release has no such file"));
-    LfsService.sendAttachment(request, project, asset.getSha256(), asset.getName());
+        requireRelease(request, view, tagAndName.substring(0, Math.max(0, separator)));
+    return new ReleaseAssets(view).findByName(release.getId(), tagAndName.substring(separator + 1));
   }
 
   private static Release requireRelease(RequestContext request, ProjectView view, String tag) {

@@ -1,0 +1,48 @@
+package dev.legate.core.review;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageOrBuilder;
+import dev.legate.core.proto.WriteStamp;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Merges edits of a message that any site may change. The latest edit of each field wins, so
+ * concurrent edits of different fields are all kept.
+ */
+public final class FieldStamps {
+  private FieldStamps() {}
+
+  /** Returns an empty stamp for each field that {@code edited} changes, by field name. */
+  public static Map<String, WriteStamp> markEdits(Message original, MessageOrBuilder edited) {
+    Map<String, WriteStamp> stamps = new TreeMap<>();
+    for (FieldDescriptor field : original.getDescriptorForType().getFields()) {
+      if (!field.isMapField() && !original.getField(field).equals(edited.getField(field))) {
+        stamps.put(field.getName(), WriteStamp.getDefaultInstance());
+      }
+    }
+    return stamps;
+  }
+
+  /**
+   * Copies each of the {@code editedNames} from {@code edit} to {@code stored}, unless that has a
+   * later edit. Returns the new stamps of {@code stored}, in an order that all sites share.
+   */
+  static Map<String, WriteStamp> mergeEdit(
+      Message.Builder stored,
+      Map<String, WriteStamp> storedStamps,
+      Message edit,
+      Iterable<String> editedNames,
+      WriteStamp editStamp) {
+    Map<String, WriteStamp> stamps = new TreeMap<>(storedStamps);
+    for (String name : editedNames) {
+      if (StampOrder.ASCENDING.compare(stamps.getOrDefault(name, editStamp), editStamp) <= 0) {
+        FieldDescriptor field = edit.getDescriptorForType().findFieldByName(name);
+        stored.setField(field, edit.getField(field));
+        stamps.put(name, editStamp);
+      }
+    }
+    return stamps;
+  }
+}
