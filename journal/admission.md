@@ -54,7 +54,7 @@ Another user made 757 pushes meanwhile; none failed, and the slowest took 0.67 s
 
 On two cores it took 565 s once every route had to succeed. The largest parts were sixteen clients each downloading the same backup
 or archive, and walking a tree with one object for every two paths. Now one client reads a long response to its end while the others
-stop after 1 MiB, and the tree of a billion paths has wide directories. That took it to 366 s, with the email test added.
+stop after 1 MiB, and the tree of a billion paths has wide directories. That took it to 366 and 337 s in two runs, with the email test added.
 
 ## Fuzzing
 
