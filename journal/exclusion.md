@@ -48,7 +48,7 @@ Each search starts once from each phase. The table has the states visited, in th
 | Three and a replacement | 2, 1, 1 | 2,533 | 310 | 371 | 1,297 |
 | | 1, 2, 1 | 607 | 298 | 503 | 1,304 |
 | | 1, 1, 2 | 1,471 | 403 | 624 | 3,835 |
-| | 2, 1, 2 | not finished | 4,279 | 6,631 | not finished |
+| | 2, 1, 2 | 32,118 | 4,279 | 6,631 | not finished |
 
 `GroupSearchTest` uses smaller bounds, which `-Dmodel.elections`, `-Dmodel.restarts` and `-Dmodel.entries` raise. The check that no
 follower drops a committed entry was added after these runs. The search has no delayed requests, which `GroupModel` covers, and does
