@@ -42,4 +42,5 @@ cluster, 320 ms under continuous 1 MiB pushes, and 0.6 to 1.1 s on 2-core machin
 - A split needs space for a second copy of the moving projects on the shard's nodes, so a full node sheds [whole shards](placement.md) only.
 - `force-recovery --accept-data-loss` from a copy that predates a move can leave the directory and the shards in disagreement.
   The project is then unavailable.
-- The simulator has one shard for each site, so it covers no move.
+- The simulator runs the real placement steps with crashes and repeats, but finishes each move within one of its steps. Only the
+  history checker has writes during the copying rounds.

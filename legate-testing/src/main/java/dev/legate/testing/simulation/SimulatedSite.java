@@ -17,6 +17,7 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Retirement;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 
 /** One site as the protocol sees it: the real state machine over an in-memory store. */
@@ -28,10 +29,16 @@ final class SimulatedSite {
     ADOPTED
   }
 
+  /**
+   * The state machine of the project's shard, and the site's other shard, which is never mutated.
+   */
+  private record Shards(ShardStateMachine stateMachine, SimulatedMove.Shard other, long epoch) {}
+
   static final long PROJECT_ID = 1;
 
   private final String name;
-  private final ShardStateMachine stateMachine;
+  private Shards shards;
+  private Shards backupShards;
   private MemoryStore store = new MemoryStore();
   private MemoryStore backup = new MemoryStore();
 
@@ -49,11 +56,18 @@ final class SimulatedSite {
 
   SimulatedSite(String name) {
     this.name = name;
-    this.stateMachine = new ShardStateMachine(name, 1);
+    shards =
+        new Shards(
+            new ShardStateMachine(name, 1),
+            new SimulatedMove.Shard(new ShardStateMachine(name, 2), new MemoryStore()),
+            0);
+    backupShards = shards;
   }
 
   SimulatedSite copy() {
     SimulatedSite copy = new SimulatedSite(name);
+    copy.shards = shards;
+    copy.backupShards = backupShards;
     copy.store = store;
     copy.backup = backup;
     copy.incarnations = incarnations;
@@ -131,16 +145,31 @@ final class SimulatedSite {
   }
 
   private Outcome evaluate(WriteBuffer buffer, Command.Builder command) {
-    return stateMachine.apply(
-        buffer,
-        command
-            .setProjectId(PROJECT_ID)
-            .setFormatVersion(FormatVersion.CURRENT)
-            .setIncarnation(getIncarnation(this))
-            .build());
+    return shards
+        .stateMachine()
+        .apply(
+            buffer,
+            command
+                .setProjectId(PROJECT_ID)
+                .setFormatVersion(FormatVersion.CURRENT)
+                .setIncarnation(getIncarnation(this))
+                .build());
+  }
+
+  void moveProject(Random random) {
+    var source = new SimulatedMove.Shard(shards.stateMachine(), store.copy());
+    var target =
+        new SimulatedMove.Shard(shards.other().stateMachine(), shards.other().store().copy());
+    long epoch = shards.epoch() + 1;
+    boolean committed = new SimulatedMove(source, target, epoch).runMove(random);
+    SimulatedMove.Shard holder = committed ? target : source;
+    shards = new Shards(holder.stateMachine(), committed ? source : target, epoch);
+    store = holder.store();
+    storeShared = false;
   }
 
   void createBackup() {
+    backupShards = shards;
     backup = store;
     backupIncarnations = incarnations;
     storeShared = true;
@@ -156,6 +185,7 @@ final class SimulatedSite {
   void restoreBackup() {
     highestUsedIncarnation = Math.max(highestUsedIncarnation, getIncarnation(this));
     store = backup;
+    shards = backupShards;
     storeShared = true;
     incarnations = backupIncarnations;
     recoveryState = RecoveryState.RESTORED;

@@ -31,6 +31,7 @@ public final class Simulation {
 
   private static final int STEP_COUNT = 1000;
   private static final int MAX_DRAIN_STEP_COUNT = 1000;
+  private static final int MEAN_STEPS_PER_MOVE = 300;
   private static final int STEPS_PER_OVERTAKING_CHECK = 50;
 
   /** One step is one millisecond. Requests end long before their IDs are trimmed. */
@@ -41,6 +42,10 @@ public final class Simulation {
   private static final int NODES_PER_SITE = 2;
 
   private final Random random;
+
+  /** Separate, so that moves do not change the rest of a seed's schedule. */
+  private final Random moveRandom;
+
   private final Disaster disaster;
   private final Installation installation;
   private final SimulatedNetwork network;
@@ -62,6 +67,7 @@ public final class Simulation {
   private Simulation(long seed) {
     // Consecutive seeds would otherwise start with nearly equal draws.
     random = new Random(new SplittableRandom(seed).nextLong());
+    moveRandom = new Random(new SplittableRandom(~seed).nextLong());
     workload = new Workload(random);
     overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
@@ -111,6 +117,7 @@ public final class Simulation {
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
       installation.sites().forEach(this::advanceRecovery);
       advanceDelegation();
+      installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
         Promises.checkSafety(installation, Workload.REF_NAMES);
       }
@@ -164,6 +171,12 @@ public final class Simulation {
         && !delegation.advanceTransfer(installation, site)
         && random.nextInt(8) == 0) {
       delegation.tryClaim(installation, site);
+    }
+  }
+
+  private void moveProjectIfDue(SimulatedSite site) {
+    if (moveRandom.nextInt(MEAN_STEPS_PER_MOVE) == 0 && site.view().exists()) {
+      site.moveProject(moveRandom);
     }
   }
 
