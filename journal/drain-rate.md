@@ -26,6 +26,9 @@ several changes, which were not measured alone. The p99 is that of pushes at the
 | Growth limited by idle processors | 232, 142 | A push was refused in the cut | 6.9 and 5.9 s |
 | Uploads wait for a slow node, on a newer Raft (dd481e7) | | 500, 120 | 9.0 s |
 
+In f27a6de, a replicated small push cost the primary 19 ms of processor time, and the connected lag p99 was 191 ms. In later
+runs of 80 pushes, that p99 ranged from 126 to 198 ms, against a goal of 145.
+
 ## Wrong guesses
 
 - **Slow commits limit the large drain.** Counters for each signal showed 6 of those against 21 to 55 for busy processors. One
