@@ -35,9 +35,13 @@ backlog is empty or the backup is complete, destroys the site, and resumes them 
 | An operator's command | Creating a webhook failed with 503 while its project moved to another shard. | The update follows the project. |
 | The logs of two long runs | A node that copied a snapshot of a shard while a project moved into it lacked some of that project's packs. Clients got status 500 until the scrubber had repaired them from a peer. | The files are named again after the rows that refer to them. |
 | An operator's command, after 28 minutes | `backup create` started again after each move of a project. Once a pass took longer than the interval between moves, it never ended. | A backup holds moves off. |
-| Work during a cut | An atomic push of `bangalore/x` and a branch of the primary lent the first to the primary. When the link then dropped, Bangalore could not write its own branch. | A push of ordinary branches runs at the user's site. One at another site, or with a tag, still borrows the branch, even if it is then refused. The check exempts such names. |
+| Work during a cut | An atomic push of `bangalore/x` and a branch of the primary lent the first to the primary. When the link then dropped, Bangalore could not write its own branch. | A push of ordinary branches runs at the user's site. One at another site, or with a tag, still borrows the branch. It [returns the loan](lease-loans.md) if it is refused, so the check exempts only the names of other pushes. |
 | The refusals in a run without a violation | 4 of 37 pushes that needed a redirect were refused, because the cut was not yet detected. | They are redirected too. |
 | Recovery, with short retention | A restored site never recovered. It had installed a project's snapshot, and then the first chunk of a second one, which its sender abandoned. It refused every record, and the next sender saw no need for a snapshot. The first guess, a missed rewind, was wrong: the stored log state showed the chunk. | The receiver reports an incomplete snapshot, and the sender repeats it. |
+| Work during a cut | A push with `-o redirect` was refused if the cut began between the probe of the link and the forwarded call. The first fix then reported a redirect for a push that had reached its requested name. | The refusal leads to a redirect, and the node reads both names before it reports one. |
+| The count of answers with status 500 | A fetch failed when a repack deleted a pack that it was sending. Disposing of a `RevWalk` had closed the open packs. | They stay open until the response ends. |
+| P1, after a restore | The recovery skipped projects that were deleted but not yet purged. They lost the writes after the backup, and their streams stopped. | It covers every project that holds data. |
+| Recovery, in long runs | A node or a restored site needed more than three minutes. | See [catching up under load](catch-up.md). |
 | The suite on two cores | A joining node hung if its seed nodes were not a quorum. | Fixed in membership discovery. |
 
 The repeated POST is too rare for a short run to confirm the fix: with the mix changed to mostly stock Git, five minutes gave
@@ -111,10 +115,11 @@ With format 4, both one-hour runs were aborted. Neither found a violation of P1 
 | 39 | 177,388 | 463 | A node took four minutes to recover. |
 
 Both slow nodes copied a shard's snapshot, which took up to two minutes on the saturated machine, and then needed another. The checker
-keeps only 1 MiB of Raft log, which probably no longer reached back to the first. Neither the timeout nor that setting was changed.
+keeps only 1 MiB of Raft log, which probably no longer reached back to the first. Neither the timeout nor that setting was changed;
+[the nodes were](catch-up.md).
 
 The second run also had one refused creation of `bangalore/x` during a cut. A refused atomic push at the primary had named a branch below it
-six seconds earlier, so that branch was presumably still on loan. The check does not exempt this case.
+six seconds earlier, so that branch was presumably still on loan.
 
 ## Faults of format 3 that the checker had missed
 
@@ -170,8 +175,20 @@ in one run:
 The test blocks syncs of the log but fails those of files. A blocked sync of a file could hold the request without an
 answer, and showing that nothing arrives would need a timer.
 
+The variants above ran on Ratis. These ran later:
+
+| Planted bug | Caught by |
+|---|---|
+| A follower in Legate's own Raft acknowledges before its sync | `SyncBeforeAcknowledgementTest` |
+| A copy of a push is not recognized | The history checker, 40 violations |
+| The state machine throws an exception, which a client sees only as a refusal | The history checker, 321 violations |
+
 ## Bugs in the harness
 
+- A throttled link sent a whole buffer before the next connection's turn. It acted as a cut of about 20 s, which outlasted the fault.
+  Connections now take turns of 20 ms.
+- The first check of notices for deleted projects could not fail: none of 128 deletions had a late push, and a build without notices passed.
+  Projects were never created during a cut, and were deleted at once. The deletion now often comes later.
 - Cluster ports were 20000 to 31000, below Linux's default ephemeral range. On hosts whose range starts at 16384, a
   client socket took a killed node's port and the node could not restart. That ended the first one-hour run after four
   minutes. Ports are now below 16384.
