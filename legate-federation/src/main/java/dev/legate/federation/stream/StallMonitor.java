@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +55,16 @@ public final class StallMonitor {
         : Map.of();
   }
 
-  void start() {
+  /** Time during which {@code maySend} is false does not count against a stream. */
+  void start(BooleanSupplier maySend) {
     scheduler.repeat(
-        "detect-stalled-streams", POLL_INTERVAL, () -> links.list().forEach(this::observeLink));
+        "detect-stalled-streams",
+        POLL_INTERVAL,
+        () -> {
+          if (maySend.getAsBoolean()) {
+            links.list().forEach(this::observeLink);
+          }
+        });
   }
 
   StreamProgress getProgress(String peer) {

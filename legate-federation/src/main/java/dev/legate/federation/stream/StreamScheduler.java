@@ -78,7 +78,7 @@ public final class StreamScheduler implements RecordListener {
   public void start() {
 
     scheduler.repeat("scan-outboxes", SCAN_INTERVAL, this::scanOutboxes);
-    stalls.start();
+    stalls.start(this::maySend);
   }
 
   @Override
