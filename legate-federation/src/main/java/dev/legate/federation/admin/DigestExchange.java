@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.RefusedException;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -65,10 +67,12 @@ public final class DigestExchange {
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
-        (sender, _, request) ->
-            digestProjects(request.toBuilder().setPeer(sender).build()).toBuilder()
-                .putAllStalls(request.getScanRefs() ? monitor.listStalls(sender) : Map.of())
-                .build());
+        (sender, _, request) -> {
+          requireFenced(request);
+          return digestProjects(request.toBuilder().setPeer(sender).build()).toBuilder()
+              .putAllStalls(request.getScanRefs() ? monitor.listStalls(sender) : Map.of())
+              .build();
+        });
   }
 
   /** Returns the IDs above {@code afterId} of the catalog and of projects that hold data. */
@@ -114,6 +118,17 @@ public final class DigestExchange {
                     theirs,
                     Optional.ofNullable(response.getStallsMap().get(ours.getProjectId()))))
         .toList();
+  }
+
+  private void requireFenced(DigestRequest request) {
+    if (site.isRecovering()
+        && Handshake.awaitsFence(
+            request,
+            RestoreMarker.read(cluster.catalog()).needsIncarnation(),
+            site.getIncarnation(site.name()))) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, site.name() + " is recovering and has not announced its incarnation");
+    }
   }
 
   /** Returns this site's digests in the order of their project IDs. */

@@ -31,6 +31,17 @@ public final class Handshake {
     return DigestRequest.newBuilder().setRewind(true).setNewIncarnation(incarnation).build();
   }
 
+  /**
+   * Returns whether a recovering site must refuse {@code request}, because the caller has not yet
+   * fenced its lost incarnation. The caller could otherwise end its own recovery, and then receive
+   * its lost records in a late delivery of that incarnation.
+   */
+  public static boolean awaitsFence(
+      DigestRequest request, boolean needsIncarnation, int incarnation) {
+    return request.hasKnownIncarnation()
+        && (needsIncarnation || request.getKnownIncarnation() < incarnation);
+  }
+
   /** Returns the command that stops a divergent project, or requeues records that the peer lost. */
   public static Optional<Acknowledge> planCheck(
       ProjectView view, DigestRequest request, ProjectDigest peerDigest, boolean recovering) {

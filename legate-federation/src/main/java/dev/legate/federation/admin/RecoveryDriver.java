@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.federation.proto.DigestRequest;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -96,10 +97,15 @@ final class RecoveryDriver implements Recovery.Environment {
         log.syncCatalog();
         logger.info("Site {} is recovering as incarnation {}", site.name(), incarnation);
       }
-      case RecoveryEffect.ExchangeDigests exchange ->
-          exchange
-              .completion()
-              .accept(digests.exchange(exchange.peer(), exchange.projectIds(), exchange.options()));
+      case RecoveryEffect.ExchangeDigests exchange -> {
+        DigestRequest options =
+            exchange.options().toBuilder()
+                .setKnownIncarnation(site.getIncarnation(exchange.peer()))
+                .build();
+        exchange
+            .completion()
+            .accept(digests.exchange(exchange.peer(), exchange.projectIds(), options));
+      }
       case RecoveryEffect.Commit(List<Long> projectIds, Command command) ->
           site.evaluateAll(
               projectIds.stream()

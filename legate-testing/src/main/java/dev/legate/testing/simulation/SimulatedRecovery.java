@@ -40,11 +40,14 @@ final class SimulatedRecovery implements Recovery.Environment {
   static boolean runUntilBlocked(Installation installation, SimulatedSite site) {
     SimulatedSite.RecoveryState state = site.getRecoveryState();
     long recordCount = installation.recordCount();
+    int knownIncarnation = installation.primary().getIncarnation(site);
     if (site.isRecovering()) {
       SimulatedRecovery recovery = new SimulatedRecovery(installation, site);
       while (recovery.runEffect(_ -> true)) {}
     }
-    return site.getRecoveryState() != state || installation.recordCount() > recordCount;
+    return site.getRecoveryState() != state
+        || installation.recordCount() > recordCount
+        || installation.primary().getIncarnation(site) > knownIncarnation;
   }
 
   /**
@@ -146,7 +149,18 @@ final class SimulatedRecovery implements Recovery.Environment {
   }
 
   private Optional<ProjectDigest> answerDigest(SimulatedSite peer, DigestRequest options) {
-    DigestRequest request = options.toBuilder().setPeer(site.name()).build();
+    DigestRequest request =
+        options.toBuilder()
+            .setPeer(site.name())
+            .setKnownIncarnation(site.getIncarnation(peer))
+            .build();
+    if (peer.isRecovering()
+        && Handshake.awaitsFence(
+            request,
+            peer.getRecoveryState() == SimulatedSite.RecoveryState.RESTORED,
+            peer.getIncarnation(peer))) {
+      return Optional.empty();
+    }
     checkDigest(
         peer, request, Handshake.computeDigest(site.view(), DigestRequest.getDefaultInstance()));
     if (peer.view().isPrimary()) {

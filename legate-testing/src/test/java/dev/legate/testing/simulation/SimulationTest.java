@@ -25,6 +25,13 @@ class SimulationTest {
     assertThat(Simulation.run(1_131_695)).isPositive();
   }
 
+  /** The replica is destroyed while it returns records to the recovering primary. */
+  @Test
+  void fencesLostReplicaBeforePrimaryRecovers() {
+    LongStream.of(2_122_599, 2_211_174, 2_281_713)
+        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
+  }
+
   @Test
   void repeatsWholeTraceForSameSeed() {
     LongStream.range(0, 16)
