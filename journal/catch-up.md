@@ -17,7 +17,7 @@ The wrong guess for the slow copy was its five syncs for each file, which had 2 
 
 On one 8-core VM with six nodes, copying a busy shard took 9 to 24 s after 20 minutes of the checker, and 2 to 8 s after
 30 minutes with both changes. That is one run each. In the second, none of the 55 snapshots that a running replica needed
-was for a missing file.
+was for a missing file. A later run copied 252 snapshots in 43 minutes, the last ones in up to 14 s, and every node recovered in time.
 
 A hold names a log index instead of suspending all deletion, so a replica that fails and retries forever pins nothing
 for long. A backup holds files too. Before, it met status 500 for a pack that had just been replaced, and tried again.
@@ -34,6 +34,11 @@ The wrong guess was the receiver's credit. It stayed at its maximum throughout, 
 
 With the first change, the schedule that had failed passed, with restores of 158, 16 and 174 s. In it the other site crashes about
 every 25 s, and the link was up for a third of the first restore. The gains of the other two changes were not measured separately.
+
+Without those two, the default schedule aborted twice on a restore, after 17 and 43 minutes. With them, the first of these seeds passed
+its 17 minutes, with restores of 37 to 111 s. The longer run was not repeated.
+
+A recovering primary also reported stalled streams. It sends nothing by design, and that time had counted against its outboxes.
 
 A project snapshot still starts again when its sender's leader changes, because its consistent view is lost. The limit of three
 minutes includes the time that the link is down, so an old backup and a bad run of cuts can still exceed it.

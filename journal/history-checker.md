@@ -121,6 +121,20 @@ keeps only 1 MiB of Raft log, which probably no longer reached back to the first
 The second run also had one refused creation of `bangalore/x` during a cut. A refused atomic push at the primary had named a branch below it
 six seconds earlier, so that branch was presumably still on loan.
 
+These runs led to the faster [catch-up](catch-up.md). Their violations are in the table of bugs.
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `ba90517` | Default, stopped after 33 minutes | 160,853 | 635 | A restored primary lacked the objects of some reviews, fixed in `b08ae61` |
+| `ba90517`, `fb2212a` | 8 and 7 minutes on separate machines, with power losses | 534,512 | 186 | 0; one fetch got status 500 |
+| `16e7d84`, `b08ae61`, `10c1c46` | Default, 7 to 8 minutes each | 107,746 | 416 | A refused redirect; a deleted project after a restore |
+| `9aa4d07` | Three sites, 10 minutes | 37,419 | 263 | The wrongly reported redirect |
+| `8ecbdda` with `9aa4d07` | Short retention with restores, 10 minutes | 33,481 | 146 | 0 |
+| `8ecbdda` with `9aa4d07` | Default, aborted after 17 of 60 minutes | 74,978 | 259 | A slow restore; a write that took effect after its repeat was refused |
+| `8ecbdda` with `9aa4d07` | Default, aborted after 43 of 60 minutes | 187,355 | 639 | A slow restore |
+
+A paused node had held the first attempt of that write. This is a [limit of P6](../docs/guarantees.md), and the check now exempts it.
+
 ## Faults of format 3 that the checker had missed
 
 The release of format 3 passed the checker, although it had faults that were found by hand. The checker then gained the requests and

@@ -57,6 +57,10 @@ Seed 1131695, one of 100,000 new ones, broke P5. A protection rule reached the r
 of its scope. The primary was restored, got only the rule back, and then granted `refs/heads` with the protected names in
 it. We had assumed that a rule and its row share a record, which holds only if the row is new. A rule now depends on its scope.
 
+Seeds 2122599, 2211174 and 2281713 stopped a project's stream. The replica was destroyed while it returned records to a recovering
+primary. The primary ended its recovery with the restored replica's digest, reused a sequence number, and then received the old record
+in a late delivery. A recovering replica now withholds its digest until the primary knows its new incarnation.
+
 The outbox bugs that it found are in [one-log-per-project.md](one-log-per-project.md).
 
 ## Planted bugs

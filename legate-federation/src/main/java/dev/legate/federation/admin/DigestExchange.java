@@ -1,7 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.RefusedException;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -14,10 +12,12 @@ import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;

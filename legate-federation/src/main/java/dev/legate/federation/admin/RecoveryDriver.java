@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.federation.proto.DigestRequest;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -10,6 +9,7 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.proto.Command;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.DigestRequest;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
