@@ -36,7 +36,8 @@ With the first change, the schedule that had failed passed, with restores of 158
 every 25 s, and the link was up for a third of the first restore. The gains of the other two changes were not measured separately.
 
 Without those two, the default schedule aborted twice on a restore, after 17 and 43 minutes. With them, the first of these seeds passed
-its 17 minutes, with restores of 37 to 111 s. The longer run was not repeated.
+its 17 minutes, with restores of 37 to 111 s. The longer run was not repeated. Of 13 restores in three later runs, twelve took 20 to 137 s.
+One, with ten nodes on eight cores, took about 197 s and aborted its run.
 
 A recovering primary also reported stalled streams. It sends nothing by design, and that time had counted against its outboxes.
 
