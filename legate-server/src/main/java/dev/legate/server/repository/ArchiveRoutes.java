@@ -5,6 +5,7 @@ import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
@@ -40,6 +41,7 @@ final class ArchiveRoutes {
   private static final int ZIP_ENTRY_BYTES = 600;
 
   private static final int MAX_PATH_BYTES = 4096;
+  private static final long MAX_TIME_SECONDS = 0xffff_ffffL;
 
   /** {@code content} is null for a directory. */
   private record Entry(String path, int mode, Instant time, @Nullable ObjectLoader content) {}
@@ -176,7 +178,9 @@ final class ArchiveRoutes {
   private static void writeEntries(RepositoryRequest request, RevCommit commit, EntryWriter writer)
       throws IOException {
     String prefix = formatName(request, commit) + "/";
-    Instant time = Instant.ofEpochSecond(Math.max(0, commit.getCommitTime()));
+    // RevCommit.getCommitTime overflows in 2038.
+    long seconds = CommitInfo.from(commit).committer().time().getEpochSecond();
+    Instant time = Instant.ofEpochSecond(Math.clamp(seconds, 0, MAX_TIME_SECONDS));
     int directoryMode = UnixStat.DIR_FLAG | UnixStat.DEFAULT_DIR_PERM;
     writer.writeEntry(new Entry(prefix, directoryMode, time, null));
     try (TreeWalk walk = new TreeWalk(request.repository())) {
