@@ -65,3 +65,9 @@ parser behind it threw.
 
 - A write that gets no memory after its body was read has an unknown outcome, even if it had not written yet.
 - One user runs about three requests at once that each read 8 MiB or more, on a 1 GiB heap.
+
+## The send window exceeded a small heap
+
+`LargePushTest` failed with "unable to rewind rpc post data". The first guess was the local load balancer closing a busy node's
+connections. The node's log showed an `OutOfMemoryError` instead, in the one run inspected; six of six repeats failed. The window between sites grew to
+48 MiB whatever the heap, which holds each byte about twice. Bytes in flight are now bounded by the heaps of both nodes.
