@@ -19,6 +19,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -44,6 +46,10 @@ final class TestSite implements AutoCloseable {
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
   private static final AtomicInteger nextPort =
       new AtomicInteger(5000 + ThreadLocalRandom.current().nextInt(4000));
+
+  // Each holds the UDP port of the same number, so that no other test JVM takes a stopped node's
+  // port.
+  private static final List<DatagramSocket> portReservations = new CopyOnWriteArrayList<>();
 
   private record RunningNode(ClusterNode cluster, NodeStore store, MeterRegistry meters) {}
 
@@ -299,9 +305,11 @@ final class TestSite implements AutoCloseable {
   }
 
   private static int allocatePort() {
-    try (ServerSocket socket =
-        new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    int port = nextPort.getAndIncrement();
+    try {
+      portReservations.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      return port;
     } catch (IOException e) {
       return allocatePort();
     }

@@ -54,6 +54,8 @@ final class PeerServer implements AutoCloseable {
   private final Handler handler;
   private final ServerSocket listener = new ServerSocket();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
+  private final Thread acceptor =
+      Thread.ofPlatform().daemon().name("raft-accept").unstarted(this::acceptConnections);
 
   PeerServer(String site, SSLContext tls, Executor executor, Handler handler) throws IOException {
     this.site = site;
@@ -69,7 +71,7 @@ final class PeerServer implements AutoCloseable {
     } catch (BindException e) {
       throw new IOException("Cannot listen for Raft on " + address + ": " + e.getMessage(), e);
     }
-    Thread.ofPlatform().daemon().name("raft-accept").start(this::acceptConnections);
+    acceptor.start();
   }
 
   int getPort() {
@@ -80,6 +82,8 @@ final class PeerServer implements AutoCloseable {
   public void close() {
     closeQuietly(listener);
     connections.forEach(PeerServer::closeQuietly);
+    // The port stays bound until the blocked accept has returned.
+    Uninterruptibles.joinUninterruptibly(acceptor);
   }
 
   static void closeQuietly(Closeable socket) {
