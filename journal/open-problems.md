@@ -117,7 +117,7 @@ No target was measured on the final commit. Figures are one to three runs of rec
 - Most regression tests were written with their fixes and not run against 0.1.0. There, the checker does not find overtaken statuses
   or late LFS objects.
 - `OvertakingCheck` and `OverloadTest` became slightly weaker; in the latter, 15 of 16 clients stop reading a response after 1 MiB.
-  Nobody else has read that rewrite, or the changes to `SimulatedRecovery` and to the emulated link.
+  It repeats an oversized request whose refusal its client lost. Nobody else has read that rewrite, or the changes to `SimulatedRecovery` and to the emulated link.
 - The history checker covers neither the merge queue nor purges.
 - No test of their own: `LoadSensor`, `ChunkCopier`, the wait for a slow node, delayed acknowledgements, a lagging copy's withdrawal,
   the directory sync after a log truncation, HAProxy's overload settings, the merge queue's timeout, SMTP errors, and the alert rules.
