@@ -13,6 +13,7 @@
   <description>Git hosting and code review that accepts writes at a nearby replica site.</description>
 
   <modules>
+    <module>legate-test-support</module>
     <module>legate-core</module>
     <module>legate-storage</module>
     <module>legate-cluster</module>
@@ -111,6 +112,12 @@
         <groupId>dev.legate</groupId>
         <artifactId>legate-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.legate</groupId>
+        <artifactId>legate-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>ch.qos.logback</groupId>

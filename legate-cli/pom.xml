@@ -26,6 +26,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>jul-to-slf4j</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -43,6 +43,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

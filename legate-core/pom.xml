@@ -22,6 +22,10 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

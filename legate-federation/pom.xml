@@ -18,6 +18,10 @@
       <groupId>dev.legate</groupId>
       <artifactId>legate-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

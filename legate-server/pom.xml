@@ -109,6 +109,10 @@
       <version>11.11.1</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

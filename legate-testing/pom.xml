@@ -49,6 +49,10 @@
       <version>4.10.2</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.legate</groupId>
+      <artifactId>legate-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
