@@ -1,0 +1,15 @@
+# Two nodes that were declared lost formed a majority
+
+**Found by:** the developers, models.
+
+**Symptom:** A node was down and excluded, the other two failed, and the first was recovered by force. When the two started
+again, they served their own history beside it.
+
+**Cause:** A restart does not wait for an excluded member, and an answer from another lineage counted as silence.
+
+**Fix:** The survivor reports the lineage that it abandoned. A member of that lineage does not recover while it hears this,
+and stops if it has recovered. Two nodes that cannot reach the survivor cannot learn of the recovery.
+
+**Cost:** None.
+
+**Test:** `LineageTest.nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded`.

@@ -1,0 +1,185 @@
+package dev.legate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.legate.cluster.admin.BackupRestorer;
+import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.backup.BackupDirectory;
+import dev.legate.cluster.backup.BackupSource;
+import dev.legate.cluster.backup.BackupWriter;
+import dev.legate.cluster.backup.KnownChunks;
+import dev.legate.core.ProjectView;
+import dev.legate.storage.NodeStore;
+import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that return with a history that a restore or a forced recovery has abandoned. */
+class LineageTest {
+  private static final long PROJECT_ID = 7;
+  private static final String[] NODES = {"a", "b", "c"};
+  private static final ClusterConfig CONFIG =
+      TestSite.createConfig(
+          Duration.ofSeconds(4), 64 << 10, Duration.ofSeconds(2), Duration.ofHours(1));
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-restores-share-lineage.md",
+      message = "raise a throwable|catching up")
+  void diskOfEarlierRestoreOfSameBackupIsIgnored() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      writeBackup(site);
+      restoreBackup(site, NODES);
+      site.write("c", PROJECT_ID, "key", "abandoned");
+      assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("abandoned");
+      site.stop("c");
+      site.saveDisk("c");
+      restoreBackup(site, NODES);
+      site.write("a", PROJECT_ID, "key", "current");
+
+      site.stop("c");
+      site.rollBackDisk("c");
+      site.start("c");
+
+      assertReadIsRefused(site, "c");
+      assertThat(site.read("a", PROJECT_ID, "key")).isEqualTo("current");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-restores-share-lineage.md",
+      message = "Expecting an empty Optional")
+  void nodeWithoutVoteDoesNotServeCatalogOfEarlierRestore() throws IOException {
+    String[] nodes = {"a", "b", "c", "d"};
+    try (TestSite site = TestSite.create(directory, nodes)) {
+      List<String> voters = site.getNode("a").locate(ProjectView.CATALOG_ID).nodes();
+      String follower =
+          Stream.of(nodes).filter(node -> !voters.contains(node)).findAny().orElseThrow();
+      writeBackup(site);
+      restoreBackup(site, nodes);
+      for (int index = 0; index < 20; index++) {
+        site.write(follower, ProjectView.CATALOG_ID, "abandoned", "value");
+      }
+      site.getNode(follower).syncCatalog();
+      site.stop(follower);
+      site.saveDisk(follower);
+      restoreBackup(site, nodes);
+
+      site.stop(follower);
+      site.rollBackDisk(follower);
+      site.start(follower);
+
+      assertThat(site.getNode(follower).syncCatalog().local().find("abandoned")).isEmpty();
+    }
+  }
+
+  @Test
+  void restoredNodesRefillNodeThatWasNotRestored() throws IOException {
+    try (TestSite site = TestSite.create(directory, NODES)) {
+      site.write("a", PROJECT_ID, "key", "value");
+      writeBackup(site);
+      site.close();
+      restoreDisk(site, "a");
+      restoreDisk(site, "b");
+      site.wipeDisk("c");
+
+      site.start(NODES);
+      site.awaitReady(NODES);
+
+      assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("value");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-transfer-from-old-lineage.md", message = "raise a throwable")
+  void backupDoesNotReadFromNodeThatWasDeclaredLost() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      recoverFromOutdatedNodeC(site);
+      site.start("a");
+
+      BackupSource source = site.getNode("c").createBackupSource();
+      // Until the node is connected, the download fails for another reason.
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> {
+            try (InputStream state = source.openState(1, "a", new KnownChunks(ByteString.EMPTY))) {
+              assertThatThrownBy(state::readAllBytes).hasMessageContaining("lineage");
+            }
+          });
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
+  void nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      recoverFromOutdatedNodeC(site);
+
+      site.start("a", "b");
+
+      // The survivor may answer only after the others have stopped waiting for it.
+      await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
+    }
+  }
+
+  private static void recoverFromOutdatedNodeC(TestSite site) throws IOException {
+    site.write("a", PROJECT_ID, "key", "old");
+    assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("old");
+    site.stop("c");
+    for (String node : List.of("a", "b")) {
+      TestSite.waitUntil(
+          () -> site.getMeters(node).get("legate.cluster.shards.excluding").gauge().value() == 2);
+    }
+    for (int index = 0; index < 20; index++) {
+      site.write("a", PROJECT_ID, "key", "abandoned");
+    }
+    site.stop("a", "b");
+    try (NodeStore store = site.openStore("c")) {
+      new ForcedRecovery(site.getSettings("c"), store, Set.of("a", "b")).execute();
+    }
+    site.start("c");
+    site.awaitReady("c");
+  }
+
+  private void writeBackup(TestSite site) throws IOException {
+    BackupDirectory backups = new BackupDirectory(directory.resolve("backups"));
+    var _ =
+        new BackupWriter(site.getNode("a").createBackupSource(), backups, 2, _ -> {}).writeBackup();
+  }
+
+  private void restoreBackup(TestSite site, String... nodes) throws IOException {
+    site.close();
+    for (String node : nodes) {
+      restoreDisk(site, node);
+    }
+    site.start(nodes);
+    site.awaitReady(nodes);
+  }
+
+  private void restoreDisk(TestSite site, String node) throws IOException {
+    site.wipeDisk(node);
+    try (Backup backup = Backup.open(directory.resolve("backups"));
+        NodeStore store = site.openStore(node)) {
+      var _ = BackupRestorer.restore(backup, site.getSettings(node), store, "marker");
+    }
+  }
+
+  private static void assertReadIsRefused(TestSite site, String node) {
+    assertThatThrownBy(() -> site.read(node, PROJECT_ID, "key"))
+        .hasMessageContaining("no working majority");
+  }
+}
