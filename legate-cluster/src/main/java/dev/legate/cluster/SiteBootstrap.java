@@ -56,7 +56,7 @@ public final class SiteBootstrap {
     if (voters.contains(context.nodeName())
         && !directory.exists()
         && applied.equals(LogPosition.NONE)) {
-      directory.createFounder(GroupDirectory.FIRST_LINEAGE, voters, applied);
+      directory.createFounder(GroupDirectory.FIRST_LINEAGE, voters);
     }
     return Optional.of(topology);
   }

@@ -14,7 +14,6 @@ import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -36,9 +35,6 @@ class LineageTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-restores-share-lineage.md",
-      message = "raise a throwable|catching up")
   void diskOfEarlierRestoreOfSameBackupIsIgnored() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       writeBackup(site);
@@ -60,9 +56,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-restores-share-lineage.md",
-      message = "Expecting an empty Optional")
   void nodeWithoutVoteDoesNotServeCatalogOfEarlierRestore() throws IOException {
     String[] nodes = {"a", "b", "c", "d"};
     try (TestSite site = TestSite.create(directory, nodes)) {
@@ -105,7 +98,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-transfer-from-old-lineage.md", message = "raise a throwable")
   void backupDoesNotReadFromNodeThatWasDeclaredLost() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       recoverFromOutdatedNodeC(site);
@@ -124,7 +116,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
   void nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       recoverFromOutdatedNodeC(site);

@@ -9,7 +9,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.ForcedRecovery;
 import dev.legate.cluster.proto.Generations;
 import dev.legate.cluster.proto.StoredGenerations;
-import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -404,8 +402,11 @@ class RecoveryTest {
 
   private List<Path> listLogFiles(String node, String namePattern) throws IOException {
     Path log =
-        site.getDataDirectory(node)
-            .resolve("raft/shard-1/" + new UUID(GroupDirectory.FIRST_LINEAGE, 1) + "/current");
+        Disk.listDirectory(site.getDataDirectory(node).resolve("raft/shard-1")).stream()
+            .filter(path -> Files.isDirectory(path.resolve("current")))
+            .findAny()
+            .orElseThrow()
+            .resolve("current");
     return Disk.listDirectory(log).stream()
         .filter(path -> path.getFileName().toString().matches(namePattern))
         // A longer name has a higher index.

@@ -12,7 +12,6 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.scheduler.Scheduler;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +22,6 @@ class SnapshotMembershipTest {
   private static final int SHARD_ID = 1;
 
   @Test
-  @ExpectedFailure(journal = "bug-stale-membership.md", message = "elements not found")
   void formerMemberTakesMembershipFromSnapshot(@TempDir Path directory) throws IOException {
     try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
       site.stop("c");

@@ -24,8 +24,8 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
- * Fills an empty node from a backup. The result depends only on the backup and the list of nodes,
- * so the nodes of a site restore independently and agree.
+ * Fills an empty node from a backup. The state depends only on the backup and the list of nodes, so
+ * the nodes of a site restore independently and agree.
  */
 public final class BackupRestorer {
   private BackupRestorer() {}
@@ -58,17 +58,22 @@ public final class BackupRestorer {
             .addCommands(SiteTopology.createUpdate(previous, topology))
             .addCommands(createMarker(markerKey))
             .build();
-    node.beginLineage(SiteCluster.METADATA_SHARD_ID, batch.toByteString());
+    node.beginLineage(
+        SiteCluster.METADATA_SHARD_ID,
+        topology.getShards(SiteCluster.METADATA_SHARD_ID).getMembersList(),
+        batch.toByteString());
     List<Integer> shardIds = held.stream().map(ShardPlacement::getId).toList();
     Parallel.forEach(
         shardIds.stream().filter(id -> id != SiteCluster.METADATA_SHARD_ID).toList(),
         new Semaphore(Runtime.getRuntime().availableProcessors()),
         shardId -> {
           importShard(backup, store, shardId);
-          node.beginLineage(shardId, ByteString.EMPTY);
+          node.beginLineage(
+              shardId, topology.getShards(shardId).getMembersList(), ByteString.EMPTY);
         });
     for (ShardPlacement shard : held) {
-      node.foundGroup(shard.getId(), shard.getMembersList(), backup.manifest().getBackupId());
+      node.getDirectory(shard.getId())
+          .createRestored(backup.manifest().getBackupId(), node.getAppliedPosition(shard.getId()));
     }
     return shardIds;
   }
@@ -92,6 +97,10 @@ public final class BackupRestorer {
         PlacementPlanner.planSite(settings.site(), nodes, previous.getShardsCount() - 1).toBuilder()
             .setPlacementEpoch(previous.getPlacementEpoch())
             .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
+    // Their certificates stay revoked, unless the operator has listed them again.
+    previous.getRemovedNodesList().stream()
+        .filter(name -> nodes.stream().noneMatch(node -> node.name().equals(name)))
+        .forEach(topology::addRemovedNodes);
     topology
         .getShardsBuilderList()
         .forEach(shard -> shard.setCreating(!backup.hasShard(shard.getId())));

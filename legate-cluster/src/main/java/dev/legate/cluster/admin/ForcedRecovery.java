@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
-import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.RefusedException;
@@ -100,7 +99,7 @@ public final class ForcedRecovery {
           shardId,
           e.getFile());
     }
-    node.beginLineage(shardId, ByteString.EMPTY);
-    node.foundGroup(shardId, List.of(self), GroupDirectory.generateLineage());
+    node.beginLineage(shardId, List.of(self), ByteString.EMPTY);
+    node.getDirectory(shardId).createSurvivor(node.getAppliedPosition(shardId));
   }
 }

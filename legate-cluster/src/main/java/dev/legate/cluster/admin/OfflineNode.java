@@ -7,6 +7,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
+import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;
@@ -59,13 +60,14 @@ final class OfflineNode {
   /**
    * Durably applies {@code content} as the first entry that the abandoned history does not share.
    */
-  void beginLineage(int shardId, ByteString content) throws IOException {
+  void beginLineage(int shardId, List<String> members, ByteString content) throws IOException {
     ShardApplier applier = createApplier(shardId);
     LogPosition last = applier.getAppliedPosition();
     // The new members may be too few to decide without one that the old history excluded.
     ByteString inclusion =
         CommandBatch.newBuilder()
             .setExclusion(Exclusion.getDefaultInstance())
+            .setMembership(GroupMembers.newBuilder().addAllMembers(members))
             .build()
             .toByteString();
     applier.applyEntries(
@@ -78,8 +80,7 @@ final class OfflineNode {
     store.openShard(shardId).flush();
   }
 
-  void foundGroup(int shardId, List<String> members, long lineage) throws IOException {
-    getDirectory(shardId)
-        .createFounder(lineage, members, store.openShard(shardId).getAppliedPosition());
+  LogPosition getAppliedPosition(int shardId) {
+    return store.openShard(shardId).getAppliedPosition();
   }
 }

@@ -13,6 +13,7 @@ import dev.legate.cluster.concurrent.SharedCall;
 import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.AppendRequest;
 import dev.legate.cluster.proto.LeaderNotice;
+import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.ProposalReply;
@@ -145,6 +146,10 @@ public final class ConsensusNode implements AutoCloseable {
   /** Starts this node's member, in recovery. The group's directory must exist. */
   public ConsensusGroup openGroup(int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
+    GroupDirectory directory = getDirectory(groupId);
+    if (directory.needsLineage()) {
+      LineageAgreement.assignLineage(this, directory, applier);
+    }
     RaftGroup group = new RaftGroup(this, groupId, applier, preferredLeader);
     groups.put(groupId, group);
     group.start();
@@ -314,13 +319,21 @@ public final class ConsensusNode implements AutoCloseable {
   }
 
   private MemberStatus getLocalStatus(int groupId) throws IOException {
-    // A log that exists but is not open must not be reported as empty.
-    if (!groups.containsKey(groupId) && !getDirectory(groupId).exists()) {
-      return MemberStatus.newBuilder()
-          .setNode(nodeName())
-          .setLastIndex(LogPosition.NONE.index())
-          .setGenerations(generations.getGenerations(groupId))
-          .build();
+    if (!groups.containsKey(groupId)) {
+      GroupDirectory directory = getDirectory(groupId);
+      MemberStatus.Builder status =
+          MemberStatus.newBuilder()
+              .setNode(nodeName())
+              .setLastIndex(LogPosition.NONE.index())
+              .setGenerations(generations.getGenerations(groupId));
+      // A log that exists but is not open must not be reported as empty.
+      if (!directory.exists()) {
+        return status.build();
+      }
+      if (directory.needsLineage()) {
+        LineageOrigin origin = directory.readOrigin();
+        return status.setOrigin(origin).setLineage(origin.getNonce()).build();
+      }
     }
     return getGroup(groupId).getStatus();
   }

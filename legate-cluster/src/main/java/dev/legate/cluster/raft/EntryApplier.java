@@ -13,30 +13,19 @@ import java.util.function.LongSupplier;
 
 /** Passes committed entries to a group's state machine. */
 final class EntryApplier {
-  /** Bounds the memory of one write, and how long its first result waits for the others. */
+  /** Bounds how long the first result of a batch waits for the others. */
   private static final int MAX_BATCH_ENTRY_COUNT = 8;
-
-  /** Stores a membership that outlives its entry in the log. */
-  interface MembershipWriter {
-    void writeMembership(RaftEntry entry) throws IOException;
-  }
 
   private final LogApplier applier;
   private final LongSupplier inheritedIndex;
-  private final MembershipWriter membershipWriter;
   private final BiConsumer<LogPosition, ByteString> resultListener;
-  private Membership storedMembership;
 
   EntryApplier(
       LogApplier applier,
       LongSupplier inheritedIndex,
-      Membership storedMembership,
-      MembershipWriter membershipWriter,
       BiConsumer<LogPosition, ByteString> resultListener) {
     this.applier = applier;
     this.inheritedIndex = inheritedIndex;
-    this.storedMembership = storedMembership;
-    this.membershipWriter = membershipWriter;
     this.resultListener = resultListener;
   }
 
@@ -60,11 +49,6 @@ final class EntryApplier {
     // This release lacks the rules by which another member may have evaluated the entry.
     if (position.index() <= inheritedIndex.getAsLong() && applier.hasEarlierFormat(content)) {
       throw new SnapshotRequiredException("An earlier release has applied " + position, null);
-    }
-    if (entry.hasMembership()
-        && !Membership.decode(entry.getMembership()).equals(storedMembership)) {
-      membershipWriter.writeMembership(entry);
-      storedMembership = Membership.decode(entry.getMembership());
     }
   }
 }

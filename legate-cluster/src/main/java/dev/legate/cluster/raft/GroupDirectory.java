@@ -2,14 +2,19 @@ package dev.legate.cluster.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.io.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -20,18 +25,24 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The files of one group's member: its log, its ballot, its membership, and a marker that its log
- * has been complete. Creation and deletion are atomic.
+ * The files of one group's member: its log, its ballot, its lineage, and a marker that its log has
+ * been complete. Creation and deletion are atomic.
  */
 public final class GroupDirectory {
-  /** The lineage of a group that has never been restored or recovered by force. */
+  /** The lineage of a metadata shard that has never been restored or recovered by force. */
   public static final long FIRST_LINEAGE = 1;
 
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
+  private static final Pattern LINEAGE_DIRECTORY_NAME =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** Lineages that begin at one position get different terms, so that their entries never match. */
+  private static final long MAX_FIRST_TERM_OFFSET = 1L << 31;
+
   private static final String MEMBERS_FILE = "initial-members";
   private static final String TERM_FILE = "raft-meta";
   private static final String MEMBERSHIP_FILE = TERM_FILE + ".conf";
-  private static final String LINEAGE_FILE = "lineage";
+  private static final String ORIGIN_FILE = "lineage-origin";
   private static final String LOST_MEMBERS_FILE = "lost-members";
   private static final String HISTORY_MARKER = "has-history";
 
@@ -73,30 +84,58 @@ public final class GroupDirectory {
     return !Files.notExists(root);
   }
 
-  /** Creates a founding member, whose state at {@code position} is the group's whole history. */
-  public void createFounder(long lineage, List<String> members, LogPosition position)
-      throws IOException {
-    create(lineage, members, position, true);
+  /** Creates a founding member of an empty group. */
+  public void createFounder(long lineage, List<String> members) throws IOException {
+    create(lineage, members, LogPosition.NONE.term(), true, LineageOrigin.getDefaultInstance());
+  }
+
+  /** Replaces the member with the only one of a new lineage, which begins at {@code position}. */
+  public void createSurvivor(LogPosition position) throws IOException {
+    long lineage = generateLineage();
+    LineageOrigin origin = LineageOrigin.newBuilder().setAbandonedLineage(readLineage()).build();
+    create(lineage, List.of(), computeFirstTerm(position, lineage), true, origin);
+  }
+
+  /** Creates a restored member, which {@link #needsLineage}. */
+  public void createRestored(long backupId, LogPosition position) throws IOException {
+    long nonce = generateLineage();
+    LineageOrigin origin = LineageOrigin.newBuilder().setBackupId(backupId).setNonce(nonce).build();
+    create(nonce, List.of(), position.term(), true, origin);
+  }
+
+  /** Returns whether the member was restored, and has yet to complete {@link LineageAgreement}. */
+  boolean needsLineage() throws IOException {
+    return readOrigin().getNonce() == readLineage();
+  }
+
+  /** Gives the member that was restored at {@code position} the lineage of {@code nonces}. */
+  void assignLineage(List<Long> nonces, LogPosition position) throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    nonces.forEach(hasher::putLong);
+    long lineage = Math.max(FIRST_LINEAGE + 1, hasher.hash().asLong() >>> 1);
+    DurableFiles.write(
+        root.resolve(ORIGIN_FILE),
+        readOrigin().toBuilder()
+            .clearAgreedNonces()
+            .addAllAgreedNonces(nonces)
+            .build()
+            .toByteArray());
+    writeBallot(new Ballot(computeFirstTerm(position, lineage), ""));
+    DurableFiles.move(
+        resolveLineageDirectory(root, readLineage()), resolveLineageDirectory(root, lineage));
   }
 
   /**
    * Makes the member continue from an imported snapshot. An existing member keeps its history,
    * because a snapshot supersedes only entries that it covers or that were never committed.
-   *
-   * @param members empty if the entries after the snapshot will supply the membership
    */
-  public void continueFromSnapshot(long lineage, List<String> members, LogPosition position)
-      throws IOException {
-    if (!exists()) {
-      create(lineage, members, position, false);
-    } else if (!members.isEmpty()) {
-      // The entries that changed the membership may be among those that the snapshot replaced.
-      for (Path file : Disk.listDirectory(resolveLogDirectory(root, lineage))) {
-        if (file.getFileName().toString().startsWith(TERM_FILE + ".")) {
-          Files.delete(file);
-        }
-      }
-      writeMembers(root, members);
+  public void continueFromSnapshot(long lineage, LogPosition position) throws IOException {
+    if (exists()) {
+      // After a loss of the database, the log could no longer correct these lists.
+      Files.deleteIfExists(resolveLogFile(MEMBERSHIP_FILE));
+      writeMembers(root, List.of());
+    } else {
+      create(lineage, List.of(), position.term(), false, LineageOrigin.getDefaultInstance());
     }
   }
 
@@ -148,7 +187,7 @@ public final class GroupDirectory {
         ("term=" + ballot.term() + "\nvotedFor=" + ballot.candidate() + "\n").getBytes(UTF_8));
   }
 
-  /** Returns the membership that holds unless the log has a later one. */
+  /** Returns the founders, or the last membership that a release before format 5 applied. */
   Membership readMembership() throws IOException {
     RaftEntry stored = RaftEntry.parseFrom(readLogFile(MEMBERSHIP_FILE));
     return stored.hasMembership()
@@ -156,12 +195,23 @@ public final class GroupDirectory {
         : new Membership(readInitialMembers(), List.of());
   }
 
-  void writeMembership(RaftEntry entry) throws IOException {
-    DurableFiles.write(resolveLogFile(MEMBERSHIP_FILE), entry.toByteArray());
+  /** Reads the name of the log's directory. */
+  public long readLineage() throws IOException {
+    return MoreFiles.listFiles(root).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(LINEAGE_DIRECTORY_NAME.asMatchPredicate())
+        .map(name -> UUID.fromString(name).getMostSignificantBits())
+        .findAny()
+        .orElseThrow(() -> new IOException(root + " has no log directory"));
   }
 
-  long readLineage() throws IOException {
-    return Long.parseLong(Files.readString(root.resolve(LINEAGE_FILE)));
+  /** A damaged file reads as a missing one, so that it does not keep the member from opening. */
+  LineageOrigin readOrigin() throws IOException {
+    try {
+      return LineageOrigin.parseFrom(Files.readAllBytes(root.resolve(ORIGIN_FILE)));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return LineageOrigin.getDefaultInstance();
+    }
   }
 
   public List<String> readInitialMembers() throws IOException {
@@ -207,18 +257,27 @@ public final class GroupDirectory {
   }
 
   private Path resolveLogDirectory(Path base, long lineage) {
-    return base.resolve(new UUID(lineage, groupId).toString()).resolve("current");
+    return resolveLineageDirectory(base, lineage).resolve("current");
   }
 
-  private void create(long lineage, List<String> members, LogPosition position, boolean hasHistory)
+  private Path resolveLineageDirectory(Path base, long lineage) {
+    return base.resolve(new UUID(lineage, groupId).toString());
+  }
+
+  private static long computeFirstTerm(LogPosition position, long lineage) {
+    return position.term() + lineage % MAX_FIRST_TERM_OFFSET;
+  }
+
+  private void create(
+      long lineage, List<String> members, long term, boolean hasHistory, LineageOrigin origin)
       throws IOException {
     DurableFiles.createDirectories(parent);
     delete();
     Path logDirectory = resolveLogDirectory(temporary, lineage);
     DurableFiles.createDirectories(logDirectory);
-    writeBallot(logDirectory.resolve(TERM_FILE), new Ballot(position.term(), ""));
+    writeBallot(logDirectory.resolve(TERM_FILE), new Ballot(term, ""));
     writeMembers(temporary, members);
-    DurableFiles.write(temporary.resolve(LINEAGE_FILE), Long.toString(lineage).getBytes(UTF_8));
+    DurableFiles.write(temporary.resolve(ORIGIN_FILE), origin.toByteArray());
     if (hasHistory) {
       DurableFiles.write(temporary.resolve(HISTORY_MARKER), new byte[0]);
     }

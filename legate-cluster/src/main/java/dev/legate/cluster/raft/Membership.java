@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.RaftEntry;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,14 @@ record Membership(List<String> members, List<String> oldMembers) {
   static Membership decode(RaftEntry.Members encoded) {
     return new Membership(
         decodeNames(encoded.getMembersList()), decodeNames(encoded.getOldMembersList()));
+  }
+
+  static Membership decode(GroupMembers stored) {
+    return new Membership(stored.getMembersList(), stored.getOldMembersList());
+  }
+
+  GroupMembers toGroupMembers() {
+    return GroupMembers.newBuilder().addAllMembers(members).addAllOldMembers(oldMembers).build();
   }
 
   RaftEntry.Members encode() {

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.ProposalReply;
@@ -38,6 +39,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final ConsensusNode consensus;
   private final int groupId;
   private final long lineage;
+  private final LineageOrigin origin;
   private final LogApplier applier;
   private final RecoveryGuard guard;
   private final boolean hadHistory;
@@ -61,13 +63,17 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     this.applier = applier;
     GroupDirectory directory = consensus.getDirectory(groupId);
     lineage = directory.readLineage();
+    origin = directory.readOrigin();
     LogPosition applied = applier.getAppliedPosition();
     Set<String> lostMembers = directory.readLostMembers();
     guard = new RecoveryGuard(consensus.nodeName(), lostMembers, applied.index());
     LogSegments segments = directory.prepareLog(applied);
     hadHistory = directory.hasHistory();
-    Membership membership = directory.readMembership();
-    RaftLog log = new RaftLog(applied, membership, applier.getExclusion());
+    if (applier.getMembership().getMembersCount() == 0) {
+      applier.initializeMembership(directory.readMembership().toGroupMembers());
+    }
+    RaftLog log =
+        new RaftLog(applied, Membership.decode(applier.getMembership()), applier.getExclusion());
     LogStore store =
         segments.openStore(
             applied,
@@ -94,13 +100,8 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     receiver =
         new MessageReceiver(
             runner, lineage, applier, new LeaderContact(consensus, groupId), consensus.executor());
-    entryApplier =
-        new EntryApplier(
-            applier,
-            guard::getInheritedIndex,
-            membership,
-            directory::writeMembership,
-            proposals::completeApplied);
+    entryApplier = new EntryApplier(applier, guard::getInheritedIndex, proposals::completeApplied);
+
     stallDetector = new StallDetector(consensus, groupId, this, Heartbeats.TICK_INTERVAL);
     exclusionProposer = new ExclusionProposer(consensus, groupId, runner, applier);
     proposalTask =
@@ -179,7 +180,10 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
 
   @Override
   public MemberStatus getStatus() {
-    return getRoleStatus().setGenerations(consensus.generations().getGenerations(groupId)).build();
+    return getRoleStatus()
+        .setOrigin(origin)
+        .setGenerations(consensus.generations().getGenerations(groupId))
+        .build();
   }
 
   /** Returns the part of the status that confirms a leader. */
@@ -361,6 +365,12 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   private void recordStatus(MemberStatus status) {
+    if (status.getOrigin().getAbandonedLineage() == lineage && guard.findTermFloor().isPresent()) {
+      runner.stop(new IOException(RecoveryGuard.describeSeparation(Set.of(status.getNode()))));
+    }
+    if (status.getLineage() != 0 && status.getLineage() != lineage) {
+      return;
+    }
     consensus.generations().recordStatus(groupId, status);
     exclusionProposer.recordAnswer(status);
   }

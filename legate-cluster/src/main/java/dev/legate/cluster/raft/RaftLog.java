@@ -95,7 +95,13 @@ final class RaftLog {
     return CommittedEntry.newBuilder()
         .setTerm(entry.getTerm())
         .setIndex(entry.getIndex())
-        .setContent(entry.getPayload().getContent())
+        .setContent(
+            entry.hasMembership()
+                ? CommandBatch.newBuilder()
+                    .setMembership(Membership.decode(entry.getMembership()).toGroupMembers())
+                    .build()
+                    .toByteString()
+                : entry.getPayload().getContent())
         .build();
   }
 

@@ -61,14 +61,22 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
+    boolean abandoned =
+        own.getLineage() != 0
+            && statuses.values().stream()
+                .anyMatch(status -> status.getOrigin().getAbandonedLineage() == own.getLineage());
     boolean sufficient =
-        updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
+        !abandoned
+            && updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
     if (!sufficient && related.size() < statuses.size()) {
-      waitReason =
-          "a restore or a forced recovery separated this node's history from that of "
-              + String.join(", ", Sets.difference(statuses.keySet(), related.keySet()));
+      waitReason = describeSeparation(Sets.difference(statuses.keySet(), related.keySet()));
     }
     return sufficient;
+  }
+
+  static String describeSeparation(Set<String> nodes) {
+    return "a restore or a forced recovery separated this node's history from that of %s; a node with the abandoned history needs an empty data directory"
+        .formatted(String.join(", ", nodes));
   }
 
   private Set<String> findSkippedMembers(Map<String, MemberStatus> statuses) {

@@ -45,18 +45,22 @@ final class CatalogFollower {
         applyEntries(
             downloads.readLog(
                 voters.get(Math.floorMod(context.nodeName().hashCode(), voters.size())),
+                applier.getLineage(),
                 applier.getAppliedPosition()));
       }
       return false;
     }
     MemberStatus source = sourceFinder.get();
-    ReadLogResponse response = downloads.readLog(source.getNode(), applier.getAppliedPosition());
+    ReadLogResponse response =
+        downloads.readLog(source.getNode(), source.getLineage(), applier.getAppliedPosition());
     if (response.getSnapshotRequired()) {
       downloads.downloadSnapshot(source, applier);
     }
+    // The source's log has the applied entry, and no two lineages share a term.
+    applier.setLineage(source.getLineage());
     applyEntries(response);
     return source.getLeading()
-        ? ShardApplier.covers(applier.getAppliedPosition(), source)
+        ? applier.covers(applier.getAppliedPosition(), source)
         : applier.getAppliedPosition().index() >= source.getCommitIndex();
   }
 

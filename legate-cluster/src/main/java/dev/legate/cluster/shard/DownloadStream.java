@@ -68,6 +68,7 @@ final class DownloadStream extends BlockInputStream {
             .setSnapshot(true)
             .addAllReceivedFiles(receivedFiles)
             .setMinimumIndex(source.getCommitIndex())
+            .setLineage(source.getLineage())
             .build());
   }
 

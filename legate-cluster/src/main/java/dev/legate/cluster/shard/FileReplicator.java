@@ -48,8 +48,11 @@ final class FileReplicator {
   }
 
   /** Asks every holder to fetch the file. Those that are not needed finish in the background. */
-  void replicate(long projectId, StoredFile file) {
-    DownloadRequest request = ShardDownloads.createFileRequest(shardId, projectId, file);
+  void replicate(long projectId, StoredFile file, long lineage) {
+    DownloadRequest request =
+        ShardDownloads.createFileRequest(shardId, projectId, file).toBuilder()
+            .setLineage(lineage)
+            .build();
     if (recentlyReplicated.getIfPresent(request) != null) {
       return;
     }

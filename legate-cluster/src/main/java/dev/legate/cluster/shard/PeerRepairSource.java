@@ -33,6 +33,7 @@ public final class PeerRepairSource implements RepairSource {
             .setShardId(shardId)
             .setProjectId(projectId)
             .setMinimumIndex(minimumIndex)
+            .setLineage(shards.get(shardId).getCopy().applier().getLineage())
             .setAllObjects(true)
             .build());
   }

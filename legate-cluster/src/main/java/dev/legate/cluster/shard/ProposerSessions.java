@@ -8,15 +8,19 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * Makes a batch take effect at most once, however often it is in the log. So a proposer can repeat
  * any batch after an election, and a result that it gets is the only one there will ever be.
  */
 final class ProposerSessions {
+  interface Evaluator {
+    BatchResult evaluateBatch() throws IOException;
+  }
+
   /** Keyed by (proposer, session). */
   private static final Table<ProposerSession> SESSIONS =
       Table.ofMessages(0x9f, ProposerSession.parser());
@@ -33,7 +37,7 @@ final class ProposerSessions {
   }
 
   /** Returns the result of {@code batch}, calling {@code evaluate} only if it has none yet. */
-  BatchResult applyOnce(CommandBatch batch, long logIndex, Supplier<BatchResult> evaluate) {
+  BatchResult applyOnce(CommandBatch batch, long logIndex, Evaluator evaluate) throws IOException {
     Key proposerKey = Key.of(batch.getProposer());
     Optional<ProposerSession> latest = tables.find(SESSIONS, proposerKey.add(batch.getSession()));
     if (latest.isEmpty()) {
@@ -43,7 +47,7 @@ final class ProposerSessions {
     } else if (batch.getSequence() < latest.get().getSequence()) {
       return BatchResult.getDefaultInstance();
     }
-    BatchResult result = evaluate.get();
+    BatchResult result = evaluate.evaluateBatch();
     tables.put(
         SESSIONS,
         proposerKey.add(batch.getSession()),

@@ -84,7 +84,7 @@ public final class Shard {
         throw new RefusedException(Refusal.Code.UNAVAILABLE, "cannot store the upload: " + e);
       }
     }
-    fileReplicator.replicate(projectId, file);
+    fileReplicator.replicate(projectId, file, local == null ? 0 : local.applier().getLineage());
   }
 
   /** Returns a snapshot with every write that was acknowledged before the call. */
@@ -92,7 +92,7 @@ public final class Shard {
     ShardCopy local = getCopy();
     MemberStatus leader = sync();
     ShardHandle handle = new ShardHandle(context.settings().site(), local.store());
-    if (!ShardApplier.covers(handle.position(), leader)) {
+    if (!local.applier().covers(handle.position(), leader)) {
       handle.close();
       throw createNotHeldRefusal();
     }
@@ -175,6 +175,7 @@ public final class Shard {
             .setState(true)
             .setKnownChunks(knownChunks)
             .setMinimumIndex(leader.getCommitIndex())
+            .setLineage(leader.getLineage())
             .build());
   }
 

@@ -2,6 +2,7 @@ package dev.legate.cluster.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.RecordListener;
@@ -10,7 +11,9 @@ import dev.legate.cluster.proto.BatchResult;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
+import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.PartialEntry;
 import dev.legate.cluster.raft.LogApplier;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.Messages;
@@ -23,6 +26,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
@@ -31,6 +35,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -39,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies log entries to a shard's store, each batch in one atomic write. One thread applies at a
+ * Applies log entries to a shard's store, in atomic writes of bounded size. One thread applies at a
  * time.
  */
 public final class ShardApplier implements LogApplier {
@@ -48,14 +53,16 @@ public final class ShardApplier implements LogApplier {
     void ensurePresent(long projectId, StoredFile file) throws IOException;
   }
 
-  private record Evaluation(Command command, Outcome outcome) {}
-
   private static final Logger logger = LoggerFactory.getLogger(ShardApplier.class);
 
   /** Each retained log entry costs heap whatever its size. */
   private static final int MIN_COUNTED_ENTRY_BYTES = 1 << 10;
 
   private static final Table<Exclusion> EXCLUSION = Table.ofMessages(0x9b, Exclusion.parser());
+  private static final Table<GroupMembers> MEMBERSHIP =
+      Table.ofMessages(0xd0, GroupMembers.parser());
+  private static final Table<PartialEntry> PARTIAL_ENTRY =
+      Table.ofMessages(0xd1, PartialEntry.parser());
 
   private final int shardId;
   private final ShardStore store;
@@ -69,6 +76,7 @@ public final class ShardApplier implements LogApplier {
   private final AtomicLong appliedBytes = new AtomicLong();
   private volatile LogPosition applied;
   private volatile Exclusion exclusion;
+  private volatile long lineage;
 
   public ShardApplier(
       String site,
@@ -90,9 +98,20 @@ public final class ShardApplier implements LogApplier {
   }
 
   /** Returns whether the state at {@code position} has all that {@code leader} had committed. */
-  static boolean covers(LogPosition position, MemberStatus leader) {
-    // The term matters after a forced recovery, which reuses indexes.
-    return position.index() >= leader.getCommitIndex() && position.term() >= leader.getTerm();
+  boolean covers(LogPosition position, MemberStatus leader) {
+    return lineage == leader.getLineage() && position.index() >= leader.getCommitIndex();
+  }
+
+  /** Returns the lineage that the state is known to belong to, or 0. */
+  long getLineage() {
+    return lineage;
+  }
+
+  void setLineage(long lineage) {
+    if (this.lineage != lineage) {
+      this.lineage = lineage;
+      publishPosition(applied);
+    }
   }
 
   @Override
@@ -106,6 +125,20 @@ public final class ShardApplier implements LogApplier {
   }
 
   @Override
+  public GroupMembers getMembership() {
+    return new Tables(store.reader(), ShardView.SHARD_TABLES_ID)
+        .find(MEMBERSHIP, Key.EMPTY)
+        .orElse(GroupMembers.getDefaultInstance());
+  }
+
+  @Override
+  public void initializeMembership(GroupMembers membership) {
+    WriteBuffer buffer = new WriteBuffer(store.reader());
+    new MutableTables(buffer, ShardView.SHARD_TABLES_ID).put(MEMBERSHIP, Key.EMPTY, membership);
+    store.commit(buffer, List.of(), applied);
+  }
+
+  @Override
   public boolean hasEarlierFormat(ByteString content) {
     return Messages.parse(CommandBatch.parser(), content).getCommandsList().stream()
         .anyMatch(command -> command.getFormatVersion() < FormatVersion.CURRENT);
@@ -114,41 +147,42 @@ public final class ShardApplier implements LogApplier {
   @Override
   @CanIgnoreReturnValue
   public List<ByteString> applyEntries(List<CommittedEntry> entries) throws IOException {
-    WriteBuffer buffer = new WriteBuffer(store.reader());
-    List<Evaluation> evaluations = new ArrayList<>();
     List<ByteString> results = new ArrayList<>();
-    LogPosition position = applied;
-    Exclusion lastExclusion = exclusion;
-    long entryBytes = 0;
-    for (CommittedEntry entry : entries) {
-      checkState(
-          entry.getIndex() == position.index() + 1,
-          "Non-contiguous log: shardId=%s, index=%s, applied=%s",
-          shardId,
-          entry.getIndex(),
-          position);
-      position = new LogPosition(entry.getTerm(), entry.getIndex());
-      entryBytes += Math.max(MIN_COUNTED_ENTRY_BYTES, entry.getContent().size());
-      CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
-      lastExclusion = batch.hasExclusion() ? batch.getExclusion() : lastExclusion;
-      results.add(evaluateEntry(batch, entry.getIndex(), buffer, evaluations).toByteString());
+    try (PendingWrite write = new PendingWrite(store.reader())) {
+      LogPosition position = applied;
+      for (CommittedEntry entry : entries) {
+        checkState(
+            entry.getIndex() == position.index() + 1,
+            "Non-contiguous log: shardId=%s, index=%s, applied=%s",
+            shardId,
+            entry.getIndex(),
+            position);
+        results.add(evaluateEntry(entry, position, write).toByteString());
+        position = new LogPosition(entry.getTerm(), entry.getIndex());
+      }
+      commitWrite(write, position);
     }
+    entries.forEach(entry ->
+        appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, entry.getContent().size())));
+    return results;
+  }
 
+  /** Stores {@code write}, whose last complete entry is at {@code position}, and clears it. */
+  private void commitWrite(PendingWrite write, LogPosition position) throws IOException {
     List<Command> storingCommands =
-        evaluations.stream()
+        write.getEvaluations().stream()
             .filter(evaluation -> evaluation.outcome().storesObjects())
-            .map(Evaluation::command)
+            .map(PendingWrite.Evaluation::command)
             .toList();
     for (Command command : storingCommands) {
       for (StoredFile file : command.getObjects().getFilesList()) {
         files.ensurePresent(command.getProjectId(), file);
       }
     }
-    store.commit(buffer, storingCommands, position);
-    appliedBytes.addAndGet(entryBytes);
-    exclusion = lastExclusion;
+    store.commit(write.getBuffer(), storingCommands, position);
+    exclusion = readExclusion(store);
     publishPosition(position);
-    for (Evaluation evaluation : evaluations) {
+    for (PendingWrite.Evaluation evaluation : write.getEvaluations()) {
       if (!evaluation.outcome().records().isEmpty()
           || evaluation.command().getInstallSnapshot().getLast()
           || evaluation.command().getPlacementStep().getKind() == PlacementStep.Kind.ACTIVATE) {
@@ -156,7 +190,7 @@ public final class ShardApplier implements LogApplier {
             shardId, evaluation.command().getProjectId(), evaluation.outcome().records());
       }
     }
-    return results;
+    write.clear();
   }
 
   void importSnapshot(InputStream snapshot) throws IOException {
@@ -193,28 +227,57 @@ public final class ShardApplier implements LogApplier {
     return condition.test(applied);
   }
 
-  private BatchResult evaluateEntry(
-      CommandBatch batch, long index, WriteBuffer buffer, List<Evaluation> evaluations) {
+  private BatchResult evaluateEntry(CommittedEntry entry, LogPosition previous, PendingWrite write)
+      throws IOException {
+    CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
     if (batch.hasExclusion()) {
-      new MutableTables(buffer, ShardView.SHARD_TABLES_ID)
-          .put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+      write.getShardTables().put(EXCLUSION, Key.EMPTY, batch.getExclusion());
+    }
+    if (batch.hasMembership()) {
+      write.getShardTables().put(MEMBERSHIP, Key.EMPTY, batch.getMembership());
     }
     return batch.getCommandsCount() == 0
         ? BatchResult.getDefaultInstance()
-        : new ProposerSessions(buffer)
-            .applyOnce(batch, index, () -> evaluateBatch(batch, buffer, evaluations));
+        : new ProposerSessions(write.getBuffer())
+            .applyOnce(batch, entry.getIndex(), () -> evaluateBatch(entry, batch, previous, write));
   }
 
+  /** Continues after the commands whose results an earlier write has stored. */
   private BatchResult evaluateBatch(
-      CommandBatch batch, WriteBuffer buffer, List<Evaluation> evaluations) {
-    BatchResult.Builder result = BatchResult.newBuilder();
-    for (Command command : batch.getCommandsList()) {
-      Outcome outcome = stateMachine.apply(buffer, command);
-      outcome.defect().ifPresent(defect -> reportDefect(command, defect));
-      evaluations.add(new Evaluation(command, outcome));
-      result.addResults(outcome.result());
+      CommittedEntry entry, CommandBatch batch, LogPosition previous, PendingWrite write)
+      throws IOException {
+    MutableTables tables = write.getShardTables();
+    Optional<PartialEntry> partial = tables.find(PARTIAL_ENTRY, Key.EMPTY);
+    BatchResult.Builder result =
+        partial
+            // A restore or a forced recovery drops the rest of an entry.
+            .filter(
+                found -> found.getTerm() == entry.getTerm() && found.getIndex() == entry.getIndex())
+            .map(found -> found.getResult().toBuilder())
+            .orElseGet(BatchResult::newBuilder);
+    for (Command command : Iterables.skip(batch.getCommandsList(), result.getResultsCount())) {
+      if (write.isFull()) {
+        partial =
+            Optional.of(
+                PartialEntry.newBuilder()
+                    .setTerm(entry.getTerm())
+                    .setIndex(entry.getIndex())
+                    .setResult(result)
+                    .build());
+        tables.put(PARTIAL_ENTRY, Key.EMPTY, partial.get());
+        commitWrite(write, previous);
+      }
+      result.addResults(evaluateCommand(command, write));
     }
+    partial.ifPresent(_ -> tables.delete(PARTIAL_ENTRY, Key.EMPTY));
     return result.build();
+  }
+
+  private CommandResult evaluateCommand(Command command, PendingWrite write) {
+    Outcome outcome = stateMachine.apply(write.getBuffer(), command);
+    outcome.defect().ifPresent(defect -> reportDefect(command, defect));
+    write.addEvaluation(command, outcome);
+    return outcome.result();
   }
 
   private static Exclusion readExclusion(ShardStore store) {

@@ -11,12 +11,12 @@ import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
+import dev.legate.core.RefusedException;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ShardStore;
 import dev.legate.storage.scheduler.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +138,7 @@ final class ShardCopy implements AutoCloseable {
 
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
-    Predicate<LogPosition> isCovered = position -> ShardApplier.covers(position, leader);
+    Predicate<LogPosition> isCovered = position -> applier.covers(position, leader);
     // Later requests go to other copies until a read, such as the supervisor's, is fast again.
     lagging =
         !applier.waitUntil(isCovered, Comparators.min(deadline, Deadline.after(MAX_SERVING_LAG)));
@@ -175,7 +175,12 @@ final class ShardCopy implements AutoCloseable {
           || (catalogFollower.advance() && isDesiredMember())) {
         rebuildFromSnapshot();
       }
-    } catch (IOException e) {
+    } catch (RefusedException e) {
+      lastFailure = Optional.of(e.getRefusal().getMessage());
+      // The delay is for a failing disk, not for nodes that have yet to start.
+      reopenDelay = Duration.ZERO;
+      throw e;
+    } catch (IOException | RuntimeException e) {
       lastFailure = Optional.of(Throwables.getRootCause(e).toString());
       throw e;
     }
@@ -184,11 +189,13 @@ final class ShardCopy implements AutoCloseable {
   private void openGroup() throws IOException {
     Optional<String> preferredLeader =
         Placements.findPreferredLeader(context.topology().get(), shardId);
-    group =
+    ConsensusGroup opened =
         context
             .consensus()
             .openGroup(
                 shardId, applier, preferredLeader.map(context.nodeName()::equals).orElse(true));
+    group = opened;
+    applier.setLineage(opened.getStatus().getLineage());
     admissionDeadline = Deadline.after(ADMISSION_TIMEOUT);
   }
 
@@ -244,19 +251,7 @@ final class ShardCopy implements AutoCloseable {
     MemberStatus source = findSource();
     logger.info("Shard {}: copying a snapshot from {}", shardId, source.getNode());
     downloads.downloadSnapshot(source, applier);
-    // The membership must be at least as new as the snapshot.
-    MemberStatus latest =
-        context
-            .consensus()
-            .tryFetchStatus(source.getNode(), shardId)
-            .filter(status -> status.getLineage() == source.getLineage())
-            .orElseThrow(() -> context.createOutageRefusal(shardId));
-    boolean member =
-        latest.getOldMembersCount() == 0 && latest.getMembersList().contains(context.nodeName());
-    directory.continueFromSnapshot(
-        source.getLineage(),
-        member ? latest.getMembersList() : List.of(),
-        applier.getAppliedPosition());
+    directory.continueFromSnapshot(source.getLineage(), applier.getAppliedPosition());
     logger.info("Shard {}: copied a snapshot at {}", shardId, applier.getAppliedPosition());
   }
 

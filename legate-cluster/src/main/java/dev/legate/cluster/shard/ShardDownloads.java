@@ -46,6 +46,7 @@ final class ShardDownloads implements AutoCloseable {
       new HoldRequester(this::sendHold, TransferService.DISK_WORK_TIMEOUT);
   private final LongAdder receivedBytes = new LongAdder();
   private volatile boolean blockingApplier;
+  private volatile long holdLineage;
 
   ShardDownloads(int shardId, NodeContext context, ShardStore store, GroupClient client) {
     this.shardId = shardId;
@@ -99,27 +100,36 @@ final class ShardDownloads implements AutoCloseable {
 
   void downloadSnapshot(MemberStatus source, ShardApplier applier) throws IOException {
     holdRequester.beginSnapshot(source.getCommitIndex());
+    holdLineage = source.getLineage();
+    if (applier.getLineage() != source.getLineage()) {
+      applier.setLineage(0);
+    }
 
     try (InputStream snapshot =
         DownloadStream.ofSnapshot(context, shardId, source, store.listImportProgress())
             .countBytesIn(receivedBytes)) {
       applier.importSnapshot(snapshot);
     }
+    applier.setLineage(source.getLineage());
     context.meters().counter("legate.cluster.snapshots.installed").increment();
   }
 
   /** Makes the other nodes retain what {@code applier} needs, for as long as it is lagging. */
   void updateHold(boolean lagging, ShardApplier applier) {
+    if (applier.getLineage() != 0) {
+      holdLineage = applier.getLineage();
+    }
     holdRequester.updateHold(
         lagging,
         applier.getAppliedPosition().index(),
         receivedBytes.sum() + applier.getAppliedBytes());
   }
 
-  ReadLogResponse readLog(String source, LogPosition after) {
+  ReadLogResponse readLog(String source, long lineage, LogPosition after) {
     ReadLogRequest request =
         ReadLogRequest.newBuilder()
             .setShardId(shardId)
+            .setLineage(lineage)
             .setTerm(after.term())
             .setIndex(after.index())
             .build();
@@ -152,7 +162,12 @@ final class ShardDownloads implements AutoCloseable {
 
   /** Asks every holder, because any of them may become the leader. */
   private void sendHold(long index) {
-    HoldRequest request = HoldRequest.newBuilder().setShardId(shardId).setIndex(index).build();
+    HoldRequest request =
+        HoldRequest.newBuilder()
+            .setShardId(shardId)
+            .setIndex(index)
+            .setLineage(holdLineage)
+            .build();
     for (String node : listSources(Optional.empty())) {
       Thread.startVirtualThread(() -> {
         try {

@@ -14,7 +14,6 @@ import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.number.UniqueIds;
-import dev.legate.storage.LogPosition;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
 import java.io.IOException;
@@ -144,6 +143,9 @@ public final class ShardRegistry implements AutoCloseable {
   }
 
   private boolean needsChange(Shard shard, ShardPlacement placement) throws IOException {
+    if (placement.getCreating() && placement.getFoundingLineage() == 0) {
+      return false;
+    }
     boolean running = shard.findCopy().isPresent();
     if (isHolder(placement)) {
       return !running || needsFounding(placement);
@@ -160,8 +162,7 @@ public final class ShardRegistry implements AutoCloseable {
     if (isHolder(placement)) {
       if (needsFounding(placement)) {
         context.store().openShard(shard.id()).destroy();
-        directory.createFounder(
-            GroupDirectory.FIRST_LINEAGE, placement.getMembersList(), LogPosition.NONE);
+        directory.createFounder(placement.getFoundingLineage(), placement.getMembersList());
       } else if (scheduledDeletions.containsKey(shard.id())) {
         // Its log still names this node as a member.
         directory.delete();
@@ -190,6 +191,7 @@ public final class ShardRegistry implements AutoCloseable {
     GroupDirectory directory = context.consensus().getDirectory(placement.getId());
     return placement.getCreating()
         && !(directory.exists()
+            && directory.readLineage() == placement.getFoundingLineage()
             && directory.readInitialMembers().equals(placement.getMembersList()));
   }
 

@@ -88,13 +88,18 @@ public final class TransferService {
   }
 
   private Empty putHold(NodeIdentity caller, HoldRequest request) {
-    shards.get(request.getShardId()).getCopy().holds().putHold(caller.node(), request.getIndex());
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    requireLineage(copy, request.getLineage());
+    copy.holds().putHold(caller.node(), request.getIndex());
     return Empty.getDefaultInstance();
   }
 
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
     ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    if (!request.hasFile()) {
+      requireLineage(copy, request.getLineage());
+    }
     if (!copy.applier()
         .waitUntil(
             applied -> applied.index() >= request.getMinimumIndex(),
@@ -120,6 +125,18 @@ public final class TransferService {
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
     }
     output.flush();
+  }
+
+  private static void requireLineage(ShardCopy copy, long expectedLineage) {
+    long lineage = copy.applier().getLineage();
+    if (lineage == 0 || lineage != expectedLineage) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE,
+          lineage == 0
+              ? "the node's copy is not open yet"
+              : "a restore or a forced recovery separated the node's copy: lineage=%d, expected=%d"
+                  .formatted(lineage, expectedLineage));
+    }
   }
 
   private static void writeFile(ProjectObjects objects, StoredFile file, OutputStream output)
@@ -152,12 +169,15 @@ public final class TransferService {
   private void pullFile(NodeIdentity caller, RpcStream<Empty, DownloadRequest> stream)
       throws InterruptedException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    // A copy that waits for its first snapshot has no lineage, and keeps the file.
+    if (copy.applier().getLineage() != 0 && request.getLineage() != 0) {
+      requireLineage(copy, request.getLineage());
+    }
     Future<?> download =
-        shards
-            .get(request.getShardId())
-            .getCopy()
-            .downloads()
-            .startFileDownload(request, Optional.of(caller.node()));
+        copy.downloads()
+            .startFileDownload(
+                request.toBuilder().clearLineage().build(), Optional.of(caller.node()));
     while (true) {
       try {
         download.get(1, SECONDS);
@@ -173,6 +193,7 @@ public final class TransferService {
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
     ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    requireLineage(copy, request.getLineage());
     copy.applier()
         .waitUntil(applied -> applied.index() > request.getIndex(), Deadline.after(LONG_POLL_TIME));
     Optional<List<CommittedEntry>> entries =

@@ -11,6 +11,7 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.raft.GroupClient;
+import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.raft.Quorums;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class TopologyController {
     if (updated.equals(current) && !planNextSteps(current, _ -> true).equals(current)) {
       updated = planNextSteps(current, this::isReachable);
     }
+    updated = assignLineages(updated);
     if (!updated.equals(current)
         && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {
       updated.getShardsList().stream()
@@ -89,22 +91,34 @@ public final class TopologyController {
             nodes.stream().filter(consensus::isLost).toList()));
   }
 
+  /** An abandoned history of the site may have created a shard with the same ID. */
+  private static Topology assignLineages(Topology current) {
+    Topology.Builder updated = current.toBuilder();
+    for (ShardPlacement.Builder shard : updated.getShardsBuilderList()) {
+      if (shard.getCreating() && shard.getFoundingLineage() == 0) {
+        shard.setFoundingLineage(GroupDirectory.generateLineage());
+      }
+    }
+    return updated.build();
+  }
+
   private Topology recordProgress(Topology current) {
     Topology.Builder updated = current.toBuilder();
     for (ShardPlacement.Builder shard : updated.getShardsBuilderList()) {
       List<String> desired = List.copyOf(Placements.listDesiredMembers(shard));
       if ((shard.getCreating() || shard.getTargetMembersCount() > 0)
-          && hasMembers(shard.getId(), desired)) {
+          && hasMembers(shard, desired)) {
         shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(desired);
       }
     }
     return updated.build();
   }
 
-  private boolean hasMembers(int shardId, List<String> members) {
+  private boolean hasMembers(ShardPlacement.Builder shard, List<String> members) {
     return clients
-        .apply(shardId)
+        .apply(shard.getId())
         .confirmLeader(Deadline.after(CONFIRMATION_TIMEOUT))
+        .filter(leader -> !shard.getCreating() || leader.getLineage() == shard.getFoundingLineage())
         .filter(Quorums::hasSettledMembership)
         .filter(leader -> Set.copyOf(leader.getMembersList()).equals(Set.copyOf(members)))
         .isPresent();

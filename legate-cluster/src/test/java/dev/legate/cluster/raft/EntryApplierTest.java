@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
+import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
@@ -31,11 +32,7 @@ class EntryApplierTest {
 
   private EntryApplier createApplier(long inheritedIndex) {
     return new EntryApplier(
-        new EmptyApplier(),
-        () -> inheritedIndex,
-        new Membership(List.of(), List.of()),
-        _ -> {},
-        (position, _) -> applied.add(position));
+        new EmptyApplier(), () -> inheritedIndex, (position, _) -> applied.add(position));
   }
 
   private static final class EmptyApplier implements LogApplier {
@@ -48,6 +45,14 @@ class EntryApplierTest {
     public Exclusion getExclusion() {
       return Exclusion.getDefaultInstance();
     }
+
+    @Override
+    public GroupMembers getMembership() {
+      return GroupMembers.getDefaultInstance();
+    }
+
+    @Override
+    public void initializeMembership(GroupMembers membership) {}
 
     @Override
     public boolean hasEarlierFormat(ByteString content) {

@@ -7,6 +7,7 @@ import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.CommandResult;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class ProposerSessionsTest {
@@ -15,7 +16,7 @@ class ProposerSessionsTest {
   private int evaluationCount;
 
   @Test
-  void answersRepeatedBatchWithFirstResult() {
+  void answersRepeatedBatchWithFirstResult() throws IOException {
     BatchResult first = apply(1, 1);
 
     assertThat(apply(1, 1)).isEqualTo(first);
@@ -23,7 +24,7 @@ class ProposerSessionsTest {
   }
 
   @Test
-  void ignoresBatchThatArrivesAfterItsSuccessor() {
+  void ignoresBatchThatArrivesAfterItsSuccessor() throws IOException {
     apply(1, 2);
 
     assertThat(apply(1, 1).getResultsList()).isEmpty();
@@ -31,7 +32,7 @@ class ProposerSessionsTest {
   }
 
   @Test
-  void recognizesDelayedBatchAfterProposerRestarts() {
+  void recognizesDelayedBatchAfterProposerRestarts() throws IOException {
     apply(1, 5);
     apply(2, 1);
     apply(1, 5);
@@ -39,7 +40,7 @@ class ProposerSessionsTest {
     assertThat(evaluationCount).isEqualTo(2);
   }
 
-  private BatchResult apply(long session, long sequence) {
+  private BatchResult apply(long session, long sequence) throws IOException {
     CommandBatch batch =
         CommandBatch.newBuilder()
             .setProposer("a/0")

@@ -24,7 +24,6 @@ import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.scheduler.Scheduler;
-import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -81,7 +80,6 @@ class ShardApplierTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-apply-exhausts-heap.md", message = "bytes of one write")
   void boundsBytesOfEachWrite() throws IOException {
     List<Long> positions = new ArrayList<>(List.of(getLogPosition()));
 
@@ -96,7 +94,6 @@ class ShardApplierTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-apply-exhausts-heap.md", message = "applied index")
   void resumesInterruptedEntryHereAndAtReceiverOfSnapshot() throws IOException {
     long initialPosition = getLogPosition();
     RecordListener failingListener =

@@ -22,6 +22,7 @@ import java.util.function.Function;
  *   <tr><td>0x40-0x5f<td>catalog
  *   <tr><td>0x80-0x9f<td>site-local: the log and shard indexes
  *   <tr><td>0xa0-0xbf<td>site-local: reviews and catalog
+ *   <tr><td>0xd0-0xdf<td>site-local: the state of Raft
  * </table>
  *
  * <p>Tables below {@link #FIRST_LOCAL_ID} are shared: sites that have applied the same records hold

@@ -40,6 +40,10 @@ public final class WriteBuffer implements KeyValueReader, KeyValueWriter {
     return mutations.isEmpty();
   }
 
+  public void clear() {
+    mutations.clear();
+  }
+
   /** Returns the written and deleted keys in [{@code startKey}, {@code endKey}). */
   public Iterable<byte[]> listMutatedKeys(byte[] startKey, byte[] endKey) {
     return mutations.subMap(startKey, endKey).keySet();
