@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +48,18 @@ class PruneTest extends StoreFixture {
   @Test
   void retainedRecordsPinTheirObjects() throws IOException {
     assertThat(node.objects.planPrune()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-prune-drops-live-refs.md", message = "drops reachable objects")
+  void pruneKeepsRefsThatSortAfterASharedCommit() throws IOException {
+    for (String branch : List.of("a", "b")) {
+      node.updateBranch(branch, kept.name(), node.objects.referTo(List.of(kept)));
+    }
+    node.updateBranch("z", abandoned.name(), node.objects.referTo(List.of(abandoned)));
+    node.trimLog();
+
+    assertThat(node.objects.planPrune()).as("plan that drops reachable objects").isEmpty();
   }
 
   @Test
