@@ -155,8 +155,7 @@ final class PrunePlanner {
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
       ProjectView view = snapshot.getProjectView(project.getProjectId());
       if (includeRefs) {
-        view.refs().scan("", ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
-        view.refs().scanReviewRefs("", ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
+        view.refs().forEachRef(ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
       }
       view.log()
           .scan(

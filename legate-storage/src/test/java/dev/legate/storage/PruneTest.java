@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,7 +50,6 @@ class PruneTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-prune-drops-live-refs.md", message = "drops reachable objects")
   void pruneKeepsRefsThatSortAfterASharedCommit() throws IOException {
     for (String branch : List.of("a", "b")) {
       node.updateBranch(branch, kept.name(), node.objects.referTo(List.of(kept)));

@@ -92,6 +92,12 @@ public final class RefView {
     tables.scan(REVIEW_REFS, Key.ofPrefix(prefix), ScanOrder.ASCENDING, visitor);
   }
 
+  /** Visits every existing ref, including the review refs. */
+  public void forEachRef(Consumer<RefState> visitor) {
+    tables.forEach(REFS, visitor);
+    tables.forEach(REVIEW_REFS, visitor);
+  }
+
   /** Returns updates of {@code name}, oldest first. Versions are gap-free from 1. */
   public List<RefHistoryEntry> listHistory(String name, long firstVersion, int limit) {
     return tables.listRange(
