@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -48,7 +49,10 @@ final class RefListingCache {
 
   /** Returns the refs of {@code project}, or those of a later commit on this node. */
   RefListing get(ProjectHandle project) throws IOException {
-    ProjectView view = project.view();
+    return get(project.view(), () -> project.objects().newReader());
+  }
+
+  RefListing get(ProjectView view, Supplier<ObjectReader> readers) throws IOException {
     long refGeneration = view.state().getRefGeneration();
     if (refGeneration == 0) {
       // A site that is still receiving the project's snapshot has refs before it has their objects.
@@ -59,7 +63,7 @@ final class RefListingCache {
       return cached.listing();
     }
     long logPosition = view.log().state().getPosition();
-    try (ObjectReader reader = project.objects().newReader()) {
+    try (ObjectReader reader = readers.get()) {
       Optional<List<RefChange>> changes =
           cached == null ? Optional.empty() : findChanges(view, cached, refGeneration, logPosition);
       RefListing listing =

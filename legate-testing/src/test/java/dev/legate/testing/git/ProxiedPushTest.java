@@ -1,5 +1,10 @@
 package dev.legate.testing.git;
 
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.RefCommand;
+import org.eclipse.jgit.lib.ObjectId;
+import java.util.List;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.PushReport;
@@ -156,6 +161,55 @@ class ProxiedPushTest {
         .contains("stays at revision 2");
     assertThat(git.listRemoteRefs("origin"))
         .containsEntry("refs/pull/%d/head".formatted(number), git.resolveRevision("HEAD"));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-copies.md", message = "rejected")
+  void acknowledgesRepeatByGitWithCustomUserAgent() throws IOException {
+    git.run("config", "http.userAgent", "build-agent/1.0");
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
+      assertThat(proxy.countPushes()).isEqualTo(2);
+      git.run("push", "origin", ":frankfurt/new");
+
+      proxy.replayFirstPush();
+      assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/new");
+      git.run("push", "origin", "main:frankfurt/new");
+      assertThat(git.listRemoteRefs("origin")).containsKey("refs/heads/frankfurt/new");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-copies.md", message = "not to contain key")
+  void delayedCopyHasNoEffectAfterAnyNumberOfRefusals() throws IOException {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
+      git.run("push", "origin", ":frankfurt/new");
+
+      for (int i = 0; i < 9; i++) {
+        assertThat(git.tryRun("push", "origin", ":main").stderr()).contains("protected");
+        proxy.replayFirstPush();
+        assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/new");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-copies.md", message = "second deletion")
+  void acknowledgesOnlyOneOfTwoEqualDeletions() throws IOException {
+    SmartHttpClient client = node.smartHttp(user, project);
+    List<String> capabilities = client.negotiateAsGit();
+    RefCommand deletion =
+        new RefCommand(
+            "refs/heads/frankfurt/topic",
+            ObjectId.fromString(git.resolveRevision("HEAD~")),
+            ObjectId.zeroId());
+
+    client.pushAsGit(deletion, new byte[0], capabilities).requireAcknowledged();
+
+    assertThat(client.pushAsGit(deletion, new byte[0], capabilities).isOutcomeUnknown())
+        .as("the outcome of the second deletion is unknown")
+        .isTrue();
   }
 
   private String formatUrl(ResponseDroppingProxy proxy) {

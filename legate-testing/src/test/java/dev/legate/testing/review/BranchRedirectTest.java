@@ -1,5 +1,8 @@
 package dev.legate.testing.review;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -159,6 +162,51 @@ class BranchRedirectTest {
     assertThat(api.get(fixture.formatPullPath(child, "")).at("/base/ref").asText())
         .isEqualTo("topic");
     fixture.tryMerge(fixture.replica, parent, Map.of()).requireSuccess();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-lost-after-redirect.md", message = "to contain entries")
+  void appliesEqualPushAgainAfterItsRedirectedBranchIsResetOrDeleted() {
+    String firstId = createRedirectedBranch();
+    // Ends the generation of the push that created the branch.
+    assertThat(git.tryRun("push", "origin", ":main").isSuccessful()).isFalse();
+    String secondId = git.commitFile("a.txt", "b\n", "Second");
+    git.run("push", "origin", "topic");
+
+    git.run("push", "--force", "origin", firstId + "~:" + ACTUAL_REF);
+    git.run("push", "origin", "topic");
+    assertThat(git.listRemoteRefs("origin")).containsEntry(ACTUAL_REF, secondId);
+
+    git.run("push", "origin", ":" + ACTUAL_REF);
+    git.run("push", "origin", "topic");
+    assertThat(git.listRemoteRefs("origin")).containsEntry(REQUESTED_REF, secondId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(journal = "bug-redirect-outlives-branch.md", message = "to contain entries")
+  void redirectEndsWithItsBranch(boolean isRecreatedBySameUser) {
+    String firstId = createRedirectedBranch();
+    git.run("push", "origin", ":" + ACTUAL_REF);
+    TestUser creator = isRecreatedBySameUser ? fixture.asha : fixture.ben;
+    git.run("push", fixture.replica.remoteUrl(creator, fixture.project), "topic:" + ACTUAL_REF);
+
+    String secondId = git.commitFile("a.txt", "b\n", "Second");
+    git.run("push", "origin", "topic");
+
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry(ACTUAL_REF, firstId)
+        .containsEntry(REQUESTED_REF, secondId);
+  }
+
+  private String createRedirectedBranch() {
+    git.run("switch", "--create", "topic");
+    String commitId = git.commitFile("a.txt", "a\n", "First");
+    fixture.cluster.cutLinkAndAwaitDetection();
+    git.run("push", "-o", "redirect", "origin", "topic");
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    return commitId;
   }
 
   private boolean hasPartialFileAtPrimary(String projectId) throws IOException {

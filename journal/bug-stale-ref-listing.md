@@ -1,0 +1,1 @@
+# Open: stale ref listing

@@ -1,0 +1,29 @@
+package dev.legate.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.legate.core.proto.Command;
+import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+class SiteSettingsTest extends TwoSiteFixture {
+  @Test
+  @ExpectedFailure(journal = "bug-stale-ref-listing.md", message = "not to be equal")
+  void changesCacheKeyWhenSnapshotDeliversSetting() {
+    long initialKey = new SiteSettings(bangalore.view()).getLogPosition();
+    Command.Builder write = Command.newBuilder();
+    write.getWriteSettingBuilder().setKey("purge/1/id").setValue(ByteString.copyFromUtf8("value"));
+    frankfurt.accept(write);
+
+    bangalore.accept(
+        Command.newBuilder()
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(frankfurt.view(), null, Integer.MAX_VALUE)));
+
+    SiteSettings settings = new SiteSettings(bangalore.view());
+    assertThat(settings.listAtAllSites("purge/")).hasSize(1);
+    assertThat(settings.getLogPosition()).isNotEqualTo(initialKey);
+  }
+}
