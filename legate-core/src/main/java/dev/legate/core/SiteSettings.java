@@ -7,6 +7,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.SiteSetting;
+import dev.legate.core.proto.StreamHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,8 +41,11 @@ public final class SiteSettings {
   }
 
   /** Returns a number that changes whenever any site's setting does. */
-  public long getLogPosition() {
-    return view.log().state().getPosition();
+  public long getVersion() {
+    // Unlike the log position, the version vector also advances with a snapshot.
+    return view.log().getApplied().getHeadsMap().values().stream()
+        .mapToLong(StreamHead::getSequence)
+        .sum();
   }
 
   public Optional<ByteString> find(String key) {

@@ -138,8 +138,9 @@ class RequestTableTest extends TwoSiteFixture {
     frankfurt.accept(frankfurt.buildPush("topic", 0));
 
     assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isOne();
-    assertThat(frankfurt.accept(buildCopy(0, 0))).isEqualTo(result);
-    assertThat(frankfurt.accept(buildCopy(1, 0))).isNotEqualTo(result);
+    assertThat(frankfurt.accept(buildCopy(0, 0)))
+        .isEqualTo(result.toBuilder().setUnconfirmedCopy(true).build());
+    assertThat(frankfurt.accept(buildCopy(1, 0)).getSequence()).isGreaterThan(result.getSequence());
 
     expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
     assertThat(new ShardView(frankfurt.store).listExpiredRequests(Long.MAX_VALUE, 1)).isEmpty();
@@ -165,6 +166,26 @@ class RequestTableTest extends TwoSiteFixture {
         .isEqualTo("reason");
     assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isOne();
     frankfurt.accept(buildCopy(1, 0));
+  }
+
+  @Test
+  void admitsTheNextRunOfAPushThatMayBeALateCopy() {
+    frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 0));
+    for (int generation = 1; generation < 4; generation++) {
+      Command.Builder other = buildCopy(generation);
+      other.getPushPartBuilder().setContentId("other");
+      frankfurt.accept(buildClose(other));
+    }
+    expireRowsAfter(Duration.ofHours(23));
+
+    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy()).isTrue();
+    assertThat(frankfurt.view().refs().find("refs/heads/topic")).isEmpty();
+    frankfurt.accept(buildClose(buildCopy(0)));
+
+    assertThat(frankfurt.view().requests().getGeneration(USER_ID)).isEqualTo(5);
+    assertThat(frankfurt.accept(buildCopy(1, 0)).getUnconfirmedCopy()).isFalse();
+    assertThat(frankfurt.view().refs().find("refs/heads/topic")).isPresent();
   }
 
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.Command;
 import dev.legate.core.stream.ProjectSnapshots;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SiteSettingsTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(journal = "bug-stale-ref-listing.md", message = "not to be equal")
   void changesCacheKeyWhenSnapshotDeliversSetting() {
-    long initialKey = new SiteSettings(bangalore.view()).getLogPosition();
+    long initialKey = new SiteSettings(bangalore.view()).getVersion();
     Command.Builder write = Command.newBuilder();
     write.getWriteSettingBuilder().setKey("purge/1/id").setValue(ByteString.copyFromUtf8("value"));
     frankfurt.accept(write);
@@ -24,6 +22,6 @@ class SiteSettingsTest extends TwoSiteFixture {
 
     SiteSettings settings = new SiteSettings(bangalore.view());
     assertThat(settings.listAtAllSites("purge/")).hasSize(1);
-    assertThat(settings.getLogPosition()).isNotEqualTo(initialKey);
+    assertThat(settings.getVersion()).isNotEqualTo(initialKey);
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.core.ref;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -13,22 +15,52 @@ import java.util.Optional;
 public final class Redirects {
   private Redirects() {}
 
-  /** Returns the ref that took the user's push to {@code requestedRef}, even if it is deleted. */
+  /**
+   * Returns the ref that took the user's push to {@code requestedRef}. It has no object ID once it
+   * was deleted, even if another branch has its name now.
+   */
   public static Optional<RefState> find(ProjectView view, long userId, String requestedRef) {
     return new SiteSettings(view)
         .find(formatKey(userId, requestedRef))
-        .map(actualRef -> view.refs().getState(actualRef.toStringUtf8()))
-        // The redirect is stored before its push, which may then be refused.
-        .filter(actual -> actual.getVersion() > 0);
+        .map(value -> Splitter.on(' ').splitToList(value.toStringUtf8()))
+        // Format 4 stored no version.
+        .flatMap(fields ->
+            findTarget(
+                view.refs(),
+                userId,
+                fields.getFirst(),
+                Long.parseLong(Iterables.get(fields, 1, "1"))));
   }
 
-  /** Returns the mutation that stores a redirect, or removes it if {@code actualRef} is absent. */
-  public static LocalMutation toMutation(
-      long userId, String requestedRef, Optional<String> actualRef) {
-    LocalMutation.Builder mutation =
-        LocalMutation.newBuilder().setKey(formatKey(userId, requestedRef));
-    actualRef.map(ByteString::copyFromUtf8).ifPresent(mutation::setValue);
-    return mutation.build();
+  private static Optional<RefState> findTarget(
+      RefView refs, long userId, String name, long firstVersion) {
+    // The redirect is stored before its push, which may then be refused.
+    if (refs.listHistory(name, firstVersion, 1).stream()
+        .noneMatch(entry -> entry.getUserId() == userId)) {
+      return Optional.empty();
+    }
+    RefState.Builder target = refs.getState(name).toBuilder();
+    refs.scanHistoryBackward(
+        name,
+        entry -> {
+          if (entry.getNewId().isEmpty()) {
+            target.clearObjectId();
+          }
+          return entry.getVersion() > firstVersion && !target.getObjectId().isEmpty();
+        });
+    return Optional.of(target.build());
+  }
+
+  /** {@code actual} is a ref that the user wrote last, or is about to create. */
+  public static LocalMutation toMutation(long userId, String requestedRef, RefState actual) {
+    long firstVersion = actual.getVersion() + (actual.getObjectId().isEmpty() ? 1 : 0);
+    return toRemoval(userId, requestedRef).toBuilder()
+        .setValue(ByteString.copyFromUtf8(actual.getName() + " " + firstVersion))
+        .build();
+  }
+
+  public static LocalMutation toRemoval(long userId, String requestedRef) {
+    return LocalMutation.newBuilder().setKey(formatKey(userId, requestedRef)).build();
   }
 
   /** Refuses a name that exists only as the user's redirect, and names the actual branch. */

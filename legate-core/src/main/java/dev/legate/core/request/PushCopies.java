@@ -27,11 +27,12 @@ import java.util.stream.Collectors;
 /**
  * Gives all copies of one push one outcome. Git sends no request ID, so pushes with equal content
  * and generation count as copies. A user's generation in a project ends as soon as a new push could
- * equal one of that generation: after a refusal, or after somebody has reverted an applied push.
+ * equal one of that generation: after a refusal or a redirect, or after somebody has reverted an
+ * applied push.
  */
 public final class PushCopies {
   /** For how long after a push's outcome its copies are recognized. */
-  public static final Duration RETENTION = Duration.ofMinutes(30);
+  public static final Duration RETENTION = Duration.ofHours(24);
 
   private final MutableTables tables;
   private final RequestView view;
@@ -50,12 +51,20 @@ public final class PushCopies {
     Set<Integer> appliedIndexes = new HashSet<>();
     for (PushOutcome.AppliedPart applied : outcome.getAppliedPartsList()) {
       if (applied.getUpdateIndexesList().equals(indexes)) {
-        return isIdempotent(command) ? Optional.empty() : Optional.of(applied.getResult());
+        return isIdempotent(command, outcome)
+            ? Optional.empty()
+            : Optional.of(confirmResult(command, applied.getResult()));
       }
       appliedIndexes.addAll(applied.getUpdateIndexesList());
     }
     if (outcome.hasCloseReason()) {
-      throw new RefusedException(Code.CONFLICT, outcome.getCloseReason());
+      throw new RefusedException(
+          Code.CONFLICT,
+          outcome.getGeneration()
+                  == view.expandGeneration(command.getActor(), command.getPushPart())
+              ? outcome.getCloseReason()
+              : "run this push again; it cannot be told from a delayed copy of one that was refused earlier: "
+                  + outcome.getCloseReason());
     }
     if (!Collections.disjoint(appliedIndexes, indexes)) {
       throw refuseApplied(command, appliedIndexes);
@@ -63,16 +72,31 @@ public final class PushCopies {
     return Optional.empty();
   }
 
+  private CommandResult confirmResult(Command command, CommandResult stored) {
+    boolean isConfirmed =
+        command.hasPush()
+            && command.getPush().getUpdatesList().stream()
+                .allMatch(update -> view.canAcknowledgeCopy(command, update));
+    return stored.toBuilder().setUnconfirmedCopy(!isConfirmed).build();
+  }
+
   void closePush(Command command, String reason) {
+    PushPart part = command.getPushPart();
     PushOutcome outcome = view.getPushOutcome(command);
     if (!outcome.hasCloseReason()) {
-      long generation = view.expandGeneration(command.getActor(), command.getPushPart());
-      rows.putRow(
-          RowKeys.ofPush(command.getPushPart().getContentId(), generation),
-          RequestRow.newBuilder().setPush(outcome.toBuilder().setCloseReason(reason)),
+      putOutcome(
+          part,
+          outcome.toBuilder().setCloseReason(reason),
           command.getTimeMillis() + RETENTION.toMillis());
-      endGeneration(command.getActor().getUserId(), generation);
     }
+    endGeneration(command.getActor().getUserId(), view.expandGeneration(command.getActor(), part));
+  }
+
+  private void putOutcome(PushPart part, PushOutcome.Builder outcome, long expiryMillis) {
+    rows.putRow(
+        RowKeys.ofPush(part.getContentId(), part.getGeneration().getResidue()),
+        RequestRow.newBuilder().setPush(outcome),
+        expiryMillis);
   }
 
   /** Stores the part of a push to this site that {@code record} applies. */
@@ -80,13 +104,19 @@ public final class PushCopies {
     PushPart part = record.getPushPart();
     long generation = view.expandGeneration(record.getActor(), part);
     long expiryMillis = record.getTimeMillis() + RETENTION.toMillis();
-    String key = RowKeys.ofPush(part.getContentId(), generation);
-    RequestRow.Builder row = view.getRow(key).toBuilder();
-    row.getPushBuilder()
+    PushOutcome.Builder outcome =
+        view
+            .getPushOutcome(Command.newBuilder().setActor(record.getActor()).setPushPart(part))
+            .toBuilder();
+    outcome
         .addAppliedPartsBuilder()
         .addAllUpdateIndexes(part.getUpdateIndexesList())
         .setResult(record.getResult());
-    rows.putRow(key, row, expiryMillis);
+    putOutcome(part, outcome, expiryMillis);
+    if (part.getRedirected()) {
+      endGeneration(record.getActor().getUserId(), generation);
+      return;
+    }
     Watchers.Watcher watcher =
         Watchers.Watcher.newBuilder()
             .setUserId(record.getActor().getUserId())
@@ -111,12 +141,11 @@ public final class PushCopies {
   }
 
   /** While its reviews are unedited, evaluating an upload again only reports their state. */
-  private boolean isIdempotent(Command command) {
+  private boolean isIdempotent(Command command, PushOutcome outcome) {
     return command.hasPush()
         && command.getPush().getUpdatesList().stream()
             .allMatch(update -> RefNames.isUpload(update.getName()))
-        && view.expandGeneration(command.getActor(), command.getPushPart())
-            == view.getGeneration(command.getActor().getUserId());
+        && outcome.getGeneration() == view.getGeneration(command.getActor().getUserId());
   }
 
   /** An equal push needs every ref at its old ID, so one ref suffices. An upload has no old ID. */

@@ -10,11 +10,15 @@ import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.PushOutcome;
 import dev.legate.core.proto.PushPart;
+import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.TruncatedGeneration;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Reads a project's request table: all that this site knows about requests that can arrive again.
@@ -53,11 +57,46 @@ public final class RequestView {
     return findRow(RowKeys.ofUnanswered(command)).map(RequestRow::getUnanswered);
   }
 
-  /** Returns what all copies have done of the push that {@code command} is a part of. */
+  /**
+   * Returns what all copies have done of the push that {@code command} is a part of. The latest run
+   * of a push counts in every generation with its residue, because a copy can be that late.
+   */
   public PushOutcome getPushOutcome(CommandOrBuilder command) {
     PushPart part = command.getPushPart();
-    return getRow(RowKeys.ofPush(part.getContentId(), expandGeneration(command.getActor(), part)))
-        .getPush();
+    long generation = expandGeneration(command.getActor(), part);
+    return findOutcome(part, part.getGeneration().getResidue())
+        .filter(outcome -> outcome.getGeneration() == generation || isLatestRun(part, outcome))
+        .or(() -> findOutcome(part, generation).filter(old -> old.getGeneration() == generation))
+        .orElseGet(() -> PushOutcome.newBuilder().setGeneration(generation).build());
+  }
+
+  /**
+   * Returns whether {@code update} may be acknowledged because an equal push has applied it. The
+   * request may also be a push of its own, so the answer must be true for that case too.
+   */
+  public boolean canAcknowledgeCopy(CommandOrBuilder command, RefUpdate update) {
+    if (RefNames.isUpload(update.getName())) {
+      // The advertisement preceded any edit of the reviews.
+      return getPushOutcome(command).getGeneration()
+          == expandGeneration(command.getActor(), command.getPushPart());
+    }
+    // Git lets a second equal update succeed as up to date, but never a second deletion.
+    return !update.getNewId().isEmpty()
+        && new RefView(tables).getObjectId(update.getName()).equals(update.getNewId());
+  }
+
+  private boolean isLatestRun(PushPart part, PushOutcome outcome) {
+    return IntStream.range(0, part.getGeneration().getModulus())
+        .mapToObj(residue -> findOutcome(part, residue))
+        .flatMap(Optional::stream)
+        .noneMatch(other -> other.getGeneration() > outcome.getGeneration());
+  }
+
+  /** Format 4 had the whole generation as the key's suffix, and not in the row. */
+  private Optional<PushOutcome> findOutcome(PushPart part, long keySuffix) {
+    return findRow(RowKeys.ofPush(part.getContentId(), keySuffix))
+        .map(RequestRow::getPush)
+        .map(row -> row.hasGeneration() ? row : row.toBuilder().setGeneration(keySuffix).build());
   }
 
   /** Returns the generation that an advertisement gives the user's next push. */

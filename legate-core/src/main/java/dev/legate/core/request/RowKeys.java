@@ -30,8 +30,8 @@ final class RowKeys {
     return EXPIRING + "canceled:" + attemptId;
   }
 
-  static String ofPush(String contentId, long generation) {
-    return EXPIRING + "push:" + contentId + ":" + generation;
+  static String ofPush(String contentId, long residue) {
+    return EXPIRING + "push:" + contentId + ":" + residue;
   }
 
   static String ofRefWatchers(String refName, String objectId) {

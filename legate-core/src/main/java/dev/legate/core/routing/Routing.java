@@ -214,6 +214,10 @@ public final class Routing {
               if (begun.getRefusal().getCode() == Code.ATTEMPT_UNANSWERED) {
                 return cancelAttempt(begun.getRefusal(), nextRound);
               }
+              // This step lacks the updates, whose refs decide whether a copy is acknowledged.
+              if (begun.getUnconfirmedCopy()) {
+                return nextRound.get();
+              }
               return begun.hasRefusal() || begun.getSequence() > 0
                   ? answer(begun)
                   : sendAttempt(new Send(attempt.build(), notOwner), nextRound, onReply);

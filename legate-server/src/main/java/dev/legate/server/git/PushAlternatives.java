@@ -77,10 +77,12 @@ record PushAlternatives(
       // No branch has a site's name, so a conflict cannot recur for every candidate.
       return view.refs().findConflictingRef(refName).isEmpty();
     }
+    String login = push.access().principal().login();
     boolean isOwn =
-        view.refs().listHistorySince(refName, ref.get().getUpdatedAtMillis()).stream()
-            .map(RefHistoryEntry::getUser)
-            .anyMatch(push.access().principal().login()::equals);
+        view.refs().findCreator(refName).filter(login::equals).isPresent()
+            && view.refs().listHistorySince(refName, ref.get().getUpdatedAtMillis()).stream()
+                .map(RefHistoryEntry::getUser)
+                .anyMatch(login::equals);
     return isOwn && isFastForward(ref.get(), update);
   }
 

@@ -28,7 +28,9 @@ public enum PushClient {
   OLD_GIT(2),
 
   /** Git over HTTP. Its libcurl silently repeats a request whose connection breaks. */
-  GIT(4);
+  GIT(4),
+  /** Git with {@code http.userAgent}, or another client over HTTP. Only its request shows which. */
+  UNIDENTIFIED(4);
 
   static final String REPORT_STATUS_V2 = "report-status-v2";
 
@@ -52,7 +54,7 @@ public enum PushClient {
   static PushClient ofUserAgent(@Nullable String userAgent) {
     Matcher version = GIT_AGENT.matcher(Strings.nullToEmpty(userAgent));
     if (!version.lookingAt()) {
-      return NOT_REPEATING;
+      return UNIDENTIFIED;
     }
     int major = Integer.parseInt(version.group(1));
     return major > 2 || (major == 2 && Integer.parseInt(version.group(2)) >= 29) ? GIT : OLD_GIT;
@@ -62,7 +64,13 @@ public enum PushClient {
     return String.join(" ", CAPABILITIES_BY_RESIDUE.get(Math.floorMod(generation, modulus)));
   }
 
-  /** Returns empty if the push that requests {@code capabilities} has no copies. */
+  /** Returns empty if {@code request} has no copies. */
+  Optional<TruncatedGeneration> findGeneration(PushRequest request) {
+    return this == UNIDENTIFIED && !request.hasLeadingSpace()
+        ? Optional.empty()
+        : decodeGeneration(request.capabilities());
+  }
+
   Optional<TruncatedGeneration> decodeGeneration(Set<String> capabilities) {
     Set<String> names = listNames(capabilities);
     return IntStream.range(0, modulus)
@@ -78,7 +86,8 @@ public enum PushClient {
     return switch (this) {
       case NOT_REPEATING -> false;
       case OLD_GIT -> isEchoed.test("agent");
-      case GIT -> Stream.of("agent", "object-format", REPORT_STATUS_V2).allMatch(isEchoed);
+      case GIT, UNIDENTIFIED ->
+          Stream.of("agent", "object-format", REPORT_STATUS_V2).allMatch(isEchoed);
     };
   }
 

@@ -120,7 +120,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     Optional<RefState> actual = Redirects.find(view, userId, name);
     if (actual.isPresent()) {
       if (push.request().options().contains(DISMISS_OPTION)) {
-        changes.add(Redirects.toMutation(userId, name, Optional.empty()));
+        changes.add(Redirects.toRemoval(userId, name));
         return update;
       }
       requireNoOtherUsersBranch(push, view, name, actual.get());
@@ -134,8 +134,9 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     String actualName =
         RefNames.BRANCH_PREFIX
             + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
-    RefUpdate redirected = redirectUpdate(alternatives, update, view.refs().getState(actualName));
-    changes.add(Redirects.toMutation(userId, name, Optional.of(actualName)));
+    RefState target = view.refs().getState(actualName);
+    RefUpdate redirected = redirectUpdate(alternatives, update, target);
+    changes.add(Redirects.toMutation(userId, name, target));
     return redirected;
   }
 
@@ -222,8 +223,12 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     if (creator.isPresent()) {
       throw new RefusedException(
           Code.CONFLICT,
-          "%s, and this one was created by %s; push to that name, or add -o %s to change theirs"
-              .formatted(Redirects.describe(name, actual), creator.get(), DISMISS_OPTION));
+          "%s, and this one was created by %s; push to %s name, or add -o %s to change theirs"
+              .formatted(
+                  Redirects.describe(name, actual),
+                  creator.get(),
+                  actual.getObjectId().isEmpty() ? "another" : "that",
+                  DISMISS_OPTION));
     }
   }
 

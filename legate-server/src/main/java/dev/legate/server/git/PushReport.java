@@ -88,6 +88,10 @@ final class PushReport {
     }
   }
 
+  boolean isAccepted(String requestedName) {
+    return !rejectionsByName.containsKey(requestedName);
+  }
+
   boolean isFullyAccepted() {
     return rejectionsByName.isEmpty();
   }

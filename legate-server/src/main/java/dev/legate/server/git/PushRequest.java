@@ -17,8 +17,16 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a push that precedes its pack, as gitprotocol-pack(5) defines it. */
-record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<String> options) {
+/**
+ * The part of a push that precedes its pack, as gitprotocol-pack(5) defines it.
+ *
+ * @param hasLeadingSpace whether a space precedes the first capability, as in every push of Git
+ */
+record PushRequest(
+    List<RefCommand> commands,
+    Set<String> capabilities,
+    boolean hasLeadingSpace,
+    List<String> options) {
   /** About 100,000 refs. */
   static final long MAX_BYTES = 16 << 20;
 
@@ -84,6 +92,7 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
     PushRequest parse() throws IOException {
       List<RefCommand> commands = new ArrayList<>();
       Set<String> capabilities = Set.of();
+      boolean hasLeadingSpace = false;
       for (String line = readLine(); line != null; line = readLine()) {
         // The connectivity check refuses history that the project lacks, so it needs no boundary.
         if (line.startsWith("shallow ")) {
@@ -95,6 +104,7 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
               Set.copyOf(
                   Splitter.on(' ').omitEmptyStrings().splitToList(line.substring(nulIndex + 1)));
           capabilities.forEach(PacketLines::checkObjectFormat);
+          hasLeadingSpace = line.startsWith(" ", nulIndex + 1);
           commands.add(parseCommand(line.substring(0, nulIndex)));
         } else {
           commands.add(parseCommand(line));
@@ -106,7 +116,7 @@ record PushRequest(List<RefCommand> commands, Set<String> capabilities, List<Str
           options.add(line);
         }
       }
-      return new PushRequest(commands, capabilities, options);
+      return new PushRequest(commands, capabilities, hasLeadingSpace, options);
     }
 
     /** Returns null at a flush packet. */

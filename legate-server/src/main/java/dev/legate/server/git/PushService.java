@@ -109,7 +109,7 @@ public final class PushService {
     Optional<RepeatablePush> repeatable =
         origin
             .client()
-            .decodeGeneration(request.capabilities())
+            .findGeneration(request)
             .map(generation -> new RepeatablePush(push, generation, cluster, federation));
     Function<Command, CommandResult> executor =
         repeatable.isPresent() ? repeatable.get()::executePart : federation::execute;
@@ -129,7 +129,7 @@ public final class PushService {
       }
     }
     if (repeatable.isPresent()) {
-      repeatable.get().settleReport(canCommit);
+      repeatable.get().settleReport(canCommit, redirector);
     }
     redirector.confirmNames(push);
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
@@ -195,7 +195,7 @@ public final class PushService {
       }
       admission.getCurrentTask().beginWrite();
       // No HTTP proxy repeats a request once its response has begun.
-      if (push.origin().client() == PushClient.NOT_REPEATING) {
+      if (push.origin().client().findGeneration(request).isEmpty()) {
         output.flush();
       }
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);

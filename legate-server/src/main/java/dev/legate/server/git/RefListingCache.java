@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -8,17 +7,24 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevTag;
@@ -32,7 +38,11 @@ final class RefListingCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int HEAP_BYTES_PER_REF = 128;
 
-  private record Entry(RefListing listing, long refGeneration, long logPosition) {}
+  private static final Comparator<Entry> COMMIT_ORDER =
+      Comparator.comparingLong(Entry::pruneEpoch).thenComparingLong(Entry::refGeneration);
+
+  /** A snapshot changes refs without log entries, and starts a new {@code pruneEpoch}. */
+  private record Entry(RefListing listing, long pruneEpoch, long refGeneration, long logPosition) {}
 
   private final Cache<Long, Entry> entries;
 
@@ -58,63 +68,63 @@ final class RefListingCache {
       // A site that is still receiving the project's snapshot has refs before it has their objects.
       return RefListing.of(List.of());
     }
+    LogState log = view.log().state();
     Entry cached = entries.getIfPresent(view.projectId());
+    if (cached != null && cached.pruneEpoch() != log.getPruneEpoch()) {
+      cached = null;
+    }
     if (cached != null && cached.refGeneration() >= refGeneration) {
       return cached.listing();
     }
-    long logPosition = view.log().state().getPosition();
     try (ObjectReader reader = readers.get()) {
-      Optional<List<RefChange>> changes =
-          cached == null ? Optional.empty() : findChanges(view, cached, refGeneration, logPosition);
+      Optional<Set<String>> names =
+          cached == null ? Optional.empty() : findChangedNames(view, cached, log.getPosition());
       RefListing listing =
-          cached != null && changes.isPresent()
-              ? update(cached.listing(), changes.get(), reader)
+          cached != null && names.isPresent()
+              ? update(cached.listing(), names.get(), view, reader)
               : load(view, reader);
       entries
           .asMap()
           .merge(
               view.projectId(),
-              new Entry(listing, refGeneration, logPosition),
-              (first, second) -> first.refGeneration() > second.refGeneration() ? first : second);
+              new Entry(listing, log.getPruneEpoch(), refGeneration, log.getPosition()),
+              BinaryOperator.maxBy(COMMIT_ORDER));
       return listing;
     }
   }
 
   /**
-   * Returns all ref changes since {@code cached}, unless the log lacks some or loading is cheaper.
+   * Returns a superset of the refs that changed since {@code cached}, unless the log lacks entries
+   * or loading is cheaper. The log's values are of no use, because an early record is logged twice.
    */
-  private static Optional<List<RefChange>> findChanges(
-      ProjectView view, Entry cached, long refGeneration, long logPosition) {
+  private static Optional<Set<String>> findChangedNames(
+      ProjectView view, Entry cached, long logPosition) {
     if (logPosition - cached.logPosition() > 8L * cached.listing().countChunks()) {
       return Optional.empty();
     }
-    List<RefChange> changes = new ArrayList<>();
+    Set<String> names = new HashSet<>();
     for (long position = cached.logPosition() + 1; position <= logPosition; position++) {
-      view.log()
-          .find(position)
-          .ifPresent(logged ->
-              logged.record().getChangesList().stream()
-                  .filter(Change::hasRef)
-                  .map(Change::getRef)
-                  .forEach(changes::add));
+      Optional<LoggedRecord> logged = view.log().find(position);
+      if (logged.isEmpty()) {
+        return Optional.empty();
+      }
+      Records.flatten(logged.get().record())
+          .flatMap(record -> record.getChangesList().stream())
+          .filter(Change::hasRef)
+          .forEach(change -> names.add(change.getRef().getName()));
     }
-    return changes.size() == refGeneration - cached.refGeneration()
-        ? Optional.of(changes)
-        : Optional.empty();
+    return Optional.of(names);
   }
 
-  private static RefListing update(RefListing listing, List<RefChange> changes, ObjectReader reader)
+  private static RefListing update(
+      RefListing listing, Set<String> names, ProjectView view, ObjectReader reader)
       throws IOException {
     Map<ByteString, Optional<ListedRef>> refsByName = new HashMap<>();
-    // Only the last value of a ref is sure to have its object; an earlier one may have been pruned.
-    for (RefChange change : changes.reversed()) {
-      if (!refsByName.containsKey(change.getNameBytes())) {
-        refsByName.put(
-            change.getNameBytes(),
-            change.getNewId().isEmpty()
-                ? Optional.empty()
-                : Optional.of(peel(change.getName(), change.getNewId(), reader)));
-      }
+    for (String name : names) {
+      String objectId = view.refs().getObjectId(name);
+      refsByName.put(
+          ByteString.copyFromUtf8(name),
+          objectId.isEmpty() ? Optional.empty() : Optional.of(peel(name, objectId, reader)));
     }
     return listing.withChanges(refsByName);
   }

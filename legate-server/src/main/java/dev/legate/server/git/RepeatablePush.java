@@ -11,6 +11,7 @@ import dev.legate.core.proto.PushPart;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.request.RequestView;
 import dev.legate.federation.Federation;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +24,15 @@ import java.util.Optional;
  * outcome; see {@link dev.legate.core.request.PushCopies}.
  */
 final class RepeatablePush {
+  private static final String UNCONFIRMED_COPY =
+      "an equal push of yours took effect earlier, and this request cannot be told from a copy of it";
+
   private final IncomingPush push;
   private final SiteLog cluster;
   private final Federation federation;
   private final PushPart identity;
   private final Map<String, Integer> indexesByRefName = new HashMap<>();
+  private boolean hasUnconfirmedPart;
 
   RepeatablePush(
       IncomingPush push, TruncatedGeneration generation, SiteLog cluster, Federation federation) {
@@ -58,15 +63,22 @@ final class RepeatablePush {
   CommandResult executePart(Command command) {
     PushPart.Builder part = identity.toBuilder();
     for (RefUpdate update : command.getPush().getUpdatesList()) {
-      part.addUpdateIndexes(
-          Objects.requireNonNull(
-              indexesByRefName.get(push.report().getRequestedName(update.getName()))));
+      String requestedName = push.report().getRequestedName(update.getName());
+      part.addUpdateIndexes(Objects.requireNonNull(indexesByRefName.get(requestedName)));
+      if (!requestedName.equals(update.getName())) {
+        part.setRedirected(true);
+      }
     }
-    return federation.execute(command.toBuilder().setPushPart(part).build());
+    CommandResult result = federation.execute(command.toBuilder().setPushPart(part).build());
+    if (result.getUnconfirmedCopy()) {
+      hasUnconfirmedPart = true;
+      throw new OutcomeUnknownException(UNCONFIRMED_COPY);
+    }
+    return result;
   }
 
   /** Stops all copies unless the report accepts every update, and adds what they have applied. */
-  void settleReport(boolean canCommit) {
+  void settleReport(boolean canCommit, PushRedirector redirector) {
     PushReport report = push.report();
     if (report.isFullyAccepted() || !canCommit) {
       report.markRefusalsUnknown();
@@ -75,10 +87,15 @@ final class RepeatablePush {
     Command request =
         push.access().newCommand(push.origin().requestId()).setPushPart(identity).build();
     try {
-      Optional<String> reason = report.findRefusal();
+      // Closing also ends the generation, so that the user's next run counts as a new push.
+      Optional<String> reason =
+          report
+              .findRefusal()
+              .or(() -> Optional.of(UNCONFIRMED_COPY).filter(_ -> hasUnconfirmedPart));
       // Without either, the shard did not answer, and would not answer this commit.
       if (reason.isPresent() || hasUnansweredAttempt(request)) {
         federation.closePush(request, reason.orElse("the push timed out; try again"));
+        redirector.confirmNames(push);
         reportAppliedParts(request);
       }
     } catch (RefusedException | OutcomeUnknownException e) {
@@ -95,15 +112,30 @@ final class RepeatablePush {
     try (ProjectHandle project = cluster.read(push.access().projectId())) {
       var reporter =
           new OutcomeReporter(push, project.view(), project.objects()::newReader, federation);
-      for (PushOutcome.AppliedPart part :
-          project.view().requests().getPushOutcome(request).getAppliedPartsList()) {
-        reporter.onAccepted(
+      RequestView requests = project.view().requests();
+      for (PushOutcome.AppliedPart part : requests.getPushOutcome(request).getAppliedPartsList()) {
+        List<RefUpdate> updates =
             part.getUpdateIndexesList().stream()
                 .map(push.request().commands()::get)
-                .map(command -> RefUpdate.newBuilder().setName(command.name()).build())
-                .toList(),
-            part.getResult());
+                .filter(command -> !push.report().isAccepted(command.name()))
+                .map(this::toActualUpdate)
+                .toList();
+        if (updates.isEmpty()) {
+          continue;
+        }
+        if (updates.stream().allMatch(update -> requests.canAcknowledgeCopy(request, update))) {
+          reporter.onAccepted(updates, part.getResult());
+        } else {
+          reporter.onOutcomeUnknown(updates, new OutcomeUnknownException(UNCONFIRMED_COPY));
+        }
       }
     }
+  }
+
+  private RefUpdate toActualUpdate(PushRequest.RefCommand command) {
+    return RefUpdate.newBuilder()
+        .setName(push.report().findActualName(command.name()).orElse(command.name()))
+        .setNewId(command.isDeletion() ? "" : command.newId().name())
+        .build();
   }
 }

@@ -15,7 +15,7 @@ import org.eclipse.jgit.lib.ObjectId;
 public final class PurgeList {
   private static final String KEY_PREFIX = "purge/";
 
-  private record Cached(long catalogPosition, ImmutableSetMultimap<Long, ObjectId> idsByProject) {}
+  private record Cached(long catalogVersion, ImmutableSetMultimap<Long, ObjectId> idsByProject) {}
 
   private final Catalog catalog;
   private volatile Cached cached = new Cached(-1, ImmutableSetMultimap.of());
@@ -46,12 +46,12 @@ public final class PurgeList {
 
   ImmutableSetMultimap<Long, ObjectId> getIdsByProject() {
     SiteSettings settings = catalog.settings();
-    long position = settings.getLogPosition();
+    long version = settings.getVersion();
     Cached current = cached;
-    if (current.catalogPosition() != position) {
+    if (current.catalogVersion() != version) {
       current =
           new Cached(
-              position,
+              version,
               listPurges(settings, KEY_PREFIX).stream()
                   .collect(
                       ImmutableSetMultimap.toImmutableSetMultimap(

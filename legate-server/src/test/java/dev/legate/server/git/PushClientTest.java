@@ -17,9 +17,9 @@ class PushClientTest {
     "git/3.0.0, GIT",
     "git/2.28.0, OLD_GIT",
     "git/1.8.3.1, OLD_GIT",
-    "git/2.0 (libgit2 1.8.1), NOT_REPEATING",
-    "git/isomorphic-git@1.27.1, NOT_REPEATING",
-    "JGit/7.1.0, NOT_REPEATING",
+    "git/2.0 (libgit2 1.8.1), UNIDENTIFIED",
+    "git/isomorphic-git@1.27.1, UNIDENTIFIED",
+    "JGit/7.1.0, UNIDENTIFIED",
   })
   void classifiesUserAgent(String userAgent, PushClient expected) {
     assertThat(PushClient.ofUserAgent(userAgent)).isEqualTo(expected);

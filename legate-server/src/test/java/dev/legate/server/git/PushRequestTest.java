@@ -69,7 +69,8 @@ class PushRequestTest {
     assertThatThrownBy(() ->
             read(
                 encode(
-                    new PushRequest(List.of(DELETION), Set.of("object-format=sha256"), List.of()))))
+                    new PushRequest(
+                        List.of(DELETION), Set.of("object-format=sha256"), false, List.of()))))
         .hasMessageContaining("sha256 is not supported");
   }
 
@@ -87,7 +88,8 @@ class PushRequestTest {
     assertThatThrownBy(() ->
             read(
                 encode(
-                    new PushRequest(Collections.nCopies(200_000, DELETION), Set.of(), List.of()))))
+                    new PushRequest(
+                        Collections.nCopies(200_000, DELETION), Set.of(), false, List.of()))))
         .hasMessageContaining("limited to 16 MiB");
   }
 
@@ -105,7 +107,7 @@ class PushRequestTest {
                 .ofMaxSize(5),
             texts.list().ofMaxSize(3))
         .as((commands, options) ->
-            new PushRequest(commands, Set.of("report-status", "push-options"), options));
+            new PushRequest(commands, Set.of("report-status", "push-options"), true, options));
   }
 
   private static PushRequest read(byte[] encoded) {

@@ -11,7 +11,6 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.stream.ProjectSnapshots;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,6 @@ class RefListingCacheTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stale-ref-listing.md", message = "listing of seed")
   void listsTheStoredRefsAfterEarlyRecordsStreamedRecordsAndSnapshots() throws IOException {
     try (var repository = new InMemoryRepository(new DfsRepositoryDescription())) {
       for (int seed = 0; seed < 100; seed++) {

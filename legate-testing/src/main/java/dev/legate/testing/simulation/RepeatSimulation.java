@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * a few refs and commits, so they often revert each other and run equal pushes again.
  */
 public final class RepeatSimulation {
-  private static final long STEP_MILLIS = 3000;
+  private static final long STEP_MILLIS = PushCopies.RETENTION.toMillis() / 600;
   private static final long DURATION_MILLIS = 3 * PushCopies.RETENTION.toMillis();
   private static final long MAX_COPY_DELAY_MILLIS = PushCopies.RETENTION.toMillis() / 4;
   private static final int MAX_HEALED_STEP_COUNT = 10_000;

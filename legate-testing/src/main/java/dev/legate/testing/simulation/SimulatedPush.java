@@ -18,6 +18,7 @@ final class SimulatedPush {
 
   private final SimulatedSite site;
   private final long generation;
+  private final long advertisedVersion;
   private final Command template;
   private final Map<String, SimulatedRequest> copiesByRequestId = new LinkedHashMap<>();
 
@@ -37,6 +38,7 @@ final class SimulatedPush {
             TruncatedGeneration.newBuilder()
                 .setResidue(Math.floorMod(generation, GENERATION_MODULUS))
                 .setModulus(GENERATION_MODULUS));
+    this.advertisedVersion = site.view().refs().getState(update.getName()).getVersion();
     this.site = site;
     this.template = push.build();
     this.predecessors =
@@ -85,13 +87,28 @@ final class SimulatedPush {
           !answer.hasRefusal() || effectCount == 0, "P6: a copy of refused %s took effect", name);
       for (SimulatedPush earlier : predecessors) {
         Violation.check(
-            !earlier.listEffects(ledger).contains(answer)
-                && !earlier.copiesByRequestId.containsKey(answer.getRefusal().getMessage()),
+            !isMistakenFor(earlier, answer, ledger),
             "P1: %s was mistaken for a copy of %s",
             name,
             earlier.template.getRequestId());
       }
     }
+  }
+
+  private boolean isMistakenFor(SimulatedPush earlier, CommandResult answer, Ledger ledger) {
+    if (!earlier.listEffects(ledger).contains(answer.toBuilder().clearUnconfirmedCopy().build())) {
+      return earlier.copiesByRequestId.containsKey(answer.getRefusal().getMessage());
+    }
+    // Once the residue recurs, both pushes are the same bytes, and the answer must suit either.
+    RefUpdate update = template.getPush().getUpdates(0);
+    return generation < earlier.generation + GENERATION_MODULUS
+        || (!answer.getUnconfirmedCopy()
+            && site
+                .view()
+                .refs()
+                .listHistory(update.getName(), advertisedVersion + 1, Integer.MAX_VALUE)
+                .stream()
+                .noneMatch(entry -> entry.getNewId().equals(update.getNewId())));
   }
 
   /** Running an upload again changes nothing in an open review, so its first answer stays true. */

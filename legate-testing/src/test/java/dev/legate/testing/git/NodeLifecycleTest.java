@@ -86,7 +86,9 @@ class NodeLifecycleTest {
 
       try (var proxy =
           new ResponseDroppingProxy(node.url(), () -> git.run("push", url, ":topic"))) {
-        git.run("push", url.replace(node.url().getAuthority(), proxy.getAuthority()), "main:topic");
+        String proxyUrl = url.replace(node.url().getAuthority(), proxy.getAuthority());
+        assertThat(git.tryRun("push", proxyUrl, "main:topic").stderr())
+            .contains("(outcome unknown)");
       }
       assertThat(git.listRemoteRefs(url))
           .as("the repeat does not undo a later deletion")

@@ -1,13 +1,10 @@
 package dev.legate.testing.git;
 
-import dev.legate.testing.client.SmartHttpClient;
-import dev.legate.testing.client.RefCommand;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.List;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -15,6 +12,8 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +36,7 @@ class ProxiedPushTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"main", ":frankfurt/topic", "HEAD:refs/for/main"})
+  @ValueSource(strings = {"main", "main:frankfurt/new", "HEAD:refs/for/main"})
   void acknowledgesRepeatOfAppliedPush(String refspec) throws IOException {
     try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
       assertThat(pushThrough(proxy, refspec)).contains("To http").doesNotContain("rejected");
@@ -98,7 +97,7 @@ class ProxiedPushTest {
         git.run("push", "origin", ":frankfurt/new");
         git.run("push", "--dry-run", "origin", "main:frankfurt/new");
 
-        assertThat(proxy.replayFirstPush()).contains("ok refs/heads/frankfurt/new");
+        assertThat(proxy.replayFirstPush()).contains("ng refs/heads/frankfurt/new outcome unknown");
         assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/new");
         git.run("push", "origin", "main:frankfurt/new");
         assertThat(git.listRemoteRefs("origin")).containsKey("refs/heads/frankfurt/new");
@@ -164,7 +163,6 @@ class ProxiedPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-copies.md", message = "rejected")
   void acknowledgesRepeatByGitWithCustomUserAgent() throws IOException {
     git.run("config", "http.userAgent", "build-agent/1.0");
     try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
@@ -180,7 +178,6 @@ class ProxiedPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-copies.md", message = "not to contain key")
   void delayedCopyHasNoEffectAfterAnyNumberOfRefusals() throws IOException {
     try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
       assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
@@ -195,7 +192,6 @@ class ProxiedPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-copies.md", message = "second deletion")
   void acknowledgesOnlyOneOfTwoEqualDeletions() throws IOException {
     SmartHttpClient client = node.smartHttp(user, project);
     List<String> capabilities = client.negotiateAsGit();

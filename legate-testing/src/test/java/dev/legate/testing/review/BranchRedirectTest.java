@@ -1,8 +1,5 @@
 package dev.legate.testing.review;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -25,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A branch gets a site name during a cut, and its intended name afterwards. */
 class BranchRedirectTest {
@@ -165,7 +164,6 @@ class BranchRedirectTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-lost-after-redirect.md", message = "to contain entries")
   void appliesEqualPushAgainAfterItsRedirectedBranchIsResetOrDeleted() {
     String firstId = createRedirectedBranch();
     // Ends the generation of the push that created the branch.
@@ -184,7 +182,6 @@ class BranchRedirectTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(journal = "bug-redirect-outlives-branch.md", message = "to contain entries")
   void redirectEndsWithItsBranch(boolean isRecreatedBySameUser) {
     String firstId = createRedirectedBranch();
     git.run("push", "origin", ":" + ACTUAL_REF);
