@@ -1,5 +1,16 @@
 package dev.legate.core.lease;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.TestSite;
+import java.util.List;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
@@ -36,5 +47,71 @@ class DelegationsTest extends TwoSiteFixture {
                         Delegation.newBuilder().setScope("refs/heads/ravi").setSite("bangalore"))));
 
     assertThat(bangalore.getOwner("ravi/x")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "to contain exactly")
+  void mergeQueueNeedsTheClaimOfItsBranches() {
+    assertThat(listUnclaimedScopes("refs/heads/gh-*", buildQueueRule()))
+        .containsExactly("refs/heads/gh-*");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "to contain exactly")
+  void defaultBranchNeedsTheClaimOfItsName() {
+    assertThat(
+            listUnclaimedScopes(
+                "refs/heads/release", Command.newBuilder().setProtectDefaultBranch("release/1.0")))
+        .containsExactly("refs/heads/release");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "set the lease of")
+  void acceptsReservationThatFormat4WroteConcurrentlyWithAClaim() {
+    WriteBuffer buffer = new WriteBuffer(frankfurt.store);
+    Command rule = buildQueueRule().setProjectId(TestSite.PROJECT_ID).setFormatVersion(4).build();
+    assertThat(new ShardStateMachine("frankfurt", 1).apply(buffer, rule).records()).hasSize(1);
+    buffer.writeTo(frankfurt.store);
+    claimAtBangalore("refs/heads/gh-*");
+    bangalore.accept(bangalore.buildPush("gh-notes", 2));
+
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(bangalore.view().leases().listRowsBelow("refs/heads"))
+        .isEqualTo(frankfurt.view().leases().listRowsBelow("refs/heads"));
+    assertThat(bangalore.getOwner("gh-readonly-queue/main/pr-1")).isEqualTo("frankfurt");
+    assertThat(frankfurt.getOwner("gh-notes")).isEqualTo("bangalore");
+  }
+
+  @Test
+  void stopsAtReservationOfTheCurrentFormatThatLacksAClaim() {
+    frankfurt.accept(buildQueueRule());
+    claimAtBangalore("refs/heads/gh-*");
+
+    bangalore.expectRefusal(frankfurt.buildDeliveries(bangalore).getFirst(), Code.STREAM_FAULT);
+  }
+
+  private static Command.Builder buildQueueRule() {
+    return Command.newBuilder()
+        .setProtect(ProtectionRule.newBuilder().setPattern("main").setMergeQueue(true));
+  }
+
+  private static Delegation delegateToBangalore(String scope) {
+    return Delegation.newBuilder().setScope(scope).setSite("bangalore").build();
+  }
+
+  private void claimAtBangalore(String scope) {
+    bangalore.accept(
+        Command.newBuilder()
+            .setClaimScopes(DelegationList.newBuilder().addDelegations(delegateToBangalore(scope))));
+  }
+
+  private List<String> listUnclaimedScopes(String delegatedScope, Command.Builder command) {
+    MutableTables catalog =
+        new MutableTables(new WriteBuffer(new MemoryStore()), ProjectView.CATALOG_ID);
+    catalog.put(DelegationView.ENTRIES, Key.of(delegatedScope), delegateToBangalore(delegatedScope));
+    return new DelegationView(catalog).listUnclaimed(frankfurt.view(), command).stream()
+        .map(Delegation::getScope)
+        .toList();
   }
 }

@@ -36,7 +36,7 @@ final class Installation {
   private final List<SimulatedSite> sites;
   private final Ledger ledger;
   private final LeaseLedger leaseLedger;
-  private SimulatedDelegation delegation = new SimulatedDelegation();
+  private SimulatedDelegation delegation = new SimulatedDelegation(SimulatedDelegation.DEFAULT_SCOPE);
   private long recordCount;
 
   private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {
@@ -47,18 +47,34 @@ final class Installation {
 
   /** Creates a project that {@code siteCount} sites have applied and backed up. */
   static Installation create(int siteCount) {
-    Installation installation = new Installation(List.of(), new Ledger(), new LeaseLedger());
-    for (int index = 0; index < siteCount; index++) {
-      installation.addSite();
-    }
+    Installation installation = joinSites(siteCount);
     SimulatedSite primary = installation.primary();
     installation.execute(
         primary,
         Commands.createPush(
             Commands.createUpdate(primary.view(), "refs/heads/main", Commands.formatObjectId(-1))));
-    installation.drainStreams();
-    installation.sites.forEach(SimulatedSite::createBackup);
+    installation.drainAndBackUp();
     return installation;
+  }
+
+  /** Like {@link #create}, without the branch {@code main}. */
+  static Installation createEmpty(int siteCount) {
+    Installation installation = joinSites(siteCount);
+    installation.drainAndBackUp();
+    return installation;
+  }
+
+  private static Installation joinSites(int siteCount) {
+    Installation installation = new Installation(List.of(), new Ledger(), new LeaseLedger());
+    for (int index = 0; index < siteCount; index++) {
+      installation.addSite();
+    }
+    return installation;
+  }
+
+  private void drainAndBackUp() {
+    drainStreams();
+    sites.forEach(SimulatedSite::createBackup);
   }
 
   Installation copy() {
@@ -67,6 +83,11 @@ final class Installation {
             sites.stream().map(SimulatedSite::copy).toList(), ledger.copy(), leaseLedger.copy());
     copy.delegation = delegation.copy();
     return copy;
+  }
+
+  /** Replaces the delegated scope, before its first transfer. */
+  void setDelegatedScope(String scope) {
+    delegation = new SimulatedDelegation(scope);
   }
 
   SimulatedDelegation delegation() {

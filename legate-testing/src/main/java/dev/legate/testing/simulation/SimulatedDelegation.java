@@ -21,9 +21,9 @@ import java.util.TreeMap;
 /** One delegated scope: what each site knows of it, the barrier of a transfer, and the guard. */
 final class SimulatedDelegation {
   /** Below a branch and above another, both in the simulator and in the model search. */
-  private static final String SCOPE = "refs/heads/a/b-*";
+  static final String DEFAULT_SCOPE = "refs/heads/a/b-*";
 
-  private Delegation latest = Delegation.newBuilder().setScope(SCOPE).build();
+  private Delegation latest;
 
   /** The sites that have yet to learn of {@link #latest}. */
   private final Map<String, Delegation> outdatedEntries = new TreeMap<>();
@@ -31,12 +31,21 @@ final class SimulatedDelegation {
   /** The records that some site had applied when it learned of the transfer. */
   private VersionVector fencedRecords = VersionVector.getDefaultInstance();
 
+  SimulatedDelegation(String scope) {
+    latest = Delegation.newBuilder().setScope(scope).build();
+  }
+
   SimulatedDelegation copy() {
-    SimulatedDelegation copy = new SimulatedDelegation();
+    SimulatedDelegation copy = new SimulatedDelegation(latest.getScope());
     copy.latest = latest;
     copy.outdatedEntries.putAll(outdatedEntries);
     copy.fencedRecords = fencedRecords;
     return copy;
+  }
+
+  /** Starts from a delegation to {@code site} that all sites know. */
+  void assignTo(String site) {
+    latest = latest.toBuilder().setSite(site).build();
   }
 
   @CanIgnoreReturnValue
@@ -121,7 +130,7 @@ final class SimulatedDelegation {
     }
     MutableTables catalog =
         new MutableTables(new WriteBuffer(new MemoryStore()), ProjectView.CATALOG_ID);
-    catalog.put(DelegationView.ENTRIES, Key.of(SCOPE), getEntry(site));
+    catalog.put(DelegationView.ENTRIES, Key.of(latest.getScope()), getEntry(site));
     return !new DelegationView(catalog).listUnclaimed(site.view(), command).isEmpty();
   }
 

@@ -46,6 +46,8 @@ public final class Simulation {
   /** Separate, so that moves do not change the rest of a seed's schedule. */
   private final Random moveRandom;
 
+  private final boolean changesSettings;
+  private final List<String> refNames;
   private final Disaster disaster;
   private final Installation installation;
   private final SimulatedNetwork network;
@@ -64,11 +66,13 @@ public final class Simulation {
   private long timeMillis;
   private int restoreCount;
 
-  private Simulation(long seed) {
+  private Simulation(long seed, boolean changesSettings) {
+    this.changesSettings = changesSettings;
+    refNames = changesSettings ? Workload.REF_NAMES_WITH_QUEUE : Workload.REF_NAMES;
     // Consecutive seeds would otherwise start with nearly equal draws.
     random = new Random(new SplittableRandom(seed).nextLong());
     moveRandom = new Random(new SplittableRandom(~seed).nextLong());
-    workload = new Workload(random);
+    workload = new Workload(random, refNames);
     overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
     disaster = workload.choose(List.of(Disaster.values()));
@@ -77,7 +81,13 @@ public final class Simulation {
             List.of(
                 HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
     earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
-    installation = Installation.create(disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2));
+    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2);
+    // Only a project without branches accepts a default branch that has no lease row.
+    installation = changesSettings && random.nextBoolean() ? Installation.createEmpty(siteCount) : Installation.create(siteCount);
+    if (changesSettings) {
+      installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
+      installation.delegation().assignTo(workload.choose(installation.sites()).name());
+    }
   }
 
   /**
@@ -86,22 +96,29 @@ public final class Simulation {
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
-    return simulate(seed).installation.ledger().getRecords().size();
+    return simulate(seed, /* changesSettings= */ false).installation.ledger().getRecords().size();
+  }
+
+  /**
+   * Like {@link #run}, with frequent changes of protection rules, merge queues and the default
+   * branch in and around the delegated scope.
+   */
+  public static int runWithSettingsChanges(long seed) {
+    return simulate(seed, /* changesSettings= */ true).installation.ledger().getRecords().size();
   }
 
   /** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed).installation.sites().stream().map(SimulatedSite::traceHash).toList();
+    return simulate(seed, /* changesSettings= */ false).installation.sites().stream().map(SimulatedSite::traceHash).toList();
   }
 
-  private static Simulation simulate(long seed) {
-    Simulation simulation = new Simulation(seed);
+  private static Simulation simulate(long seed, boolean changesSettings) {
+    Simulation simulation = new Simulation(seed, changesSettings);
     try {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
       throw new Violation(
-          "seed=%d, step=%d, disaster=%s: %s"
-              .formatted(seed, simulation.timeMillis, simulation.disaster, e.getMessage()),
+          "seed=%d, changesSettings=%b, step=%d, disaster=%s: %s".formatted(seed, changesSettings, simulation.timeMillis, simulation.disaster, e.getMessage()),
           e);
     }
     return simulation;
@@ -193,8 +210,11 @@ public final class Simulation {
       return;
     }
     if (!fromUser) {
-      installation.execute(
-          site, workload.createOperatorCommand(site.view()).setTimeMillis(timeMillis));
+      Command.Builder command =
+          changesSettings && site.view().isPrimary() && random.nextBoolean()
+              ? workload.createSettingsChange()
+              : workload.createOperatorCommand(site.view());
+      installation.execute(site, command.setTimeMillis(timeMillis));
       return;
     }
     List<String> unreachableSites =

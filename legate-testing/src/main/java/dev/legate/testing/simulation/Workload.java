@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -45,6 +46,13 @@ final class Workload {
           .map(name -> "refs/" + name)
           .toList();
 
+  static final List<String> REF_NAMES_WITH_QUEUE =
+      Stream.concat(REF_NAMES.stream(), Stream.of("refs/heads/gh-x", RefNames.QUEUE_PREFIX + "x"))
+          .toList();
+  static final List<String> DELEGATED_SCOPES =
+      Stream.of("a", "a/b", "a/b-*", "e-*", "gh-*", "gh-readonly-queue")
+          .map(name -> RefNames.BRANCH_PREFIX + name)
+          .toList();
   private static final List<String> SCOPES =
       List.of(
           "refs/heads",
@@ -59,17 +67,23 @@ final class Workload {
       List.of("a", "a/b", "a/*", "a/**", "e-*", "*", "main");
 
   private final Random random;
+  private final List<String> refNames;
   private long objectCount;
 
   Workload(Random random) {
+    this(random, REF_NAMES);
+  }
+
+  Workload(Random random, List<String> refNames) {
     this.random = random;
+    this.refNames = refNames;
   }
 
   /** Returns a command that a user at the site of {@code view} could send. */
   Command.Builder createUserCommand(ProjectView view, List<String> unreachableSites) {
     Command.Builder command =
         switch (random.nextInt(12)) {
-          case 0, 1 -> Commands.createPush(Commands.createUpdate(view, choose(REF_NAMES), ""));
+          case 0, 1 -> Commands.createPush(Commands.createUpdate(view, choose(refNames), ""));
           case 2 -> createPushOfTwoRefs(view);
           case 3 -> Commands.createPush(Commands.requestReview(createUpdate(view), ""));
           case 4 -> {
@@ -114,10 +128,25 @@ final class Workload {
     };
   }
 
+  /** Returns a change of a protection rule, a merge queue or the default branch. */
+  Command.Builder createSettingsChange() {
+    return switch (random.nextInt(4)) {
+      case 0 -> Command.newBuilder().setUnprotectPattern(choose(PATTERNS));
+      case 1 ->
+          Command.newBuilder()
+              .setProtectDefaultBranch(choose(List.of("a", "a/b", "a/b-c", "e-f", "gh-x")));
+      default -> {
+        Command.Builder command = Commands.createProtect(choose(PATTERNS));
+        command.getProtectBuilder().setMergeQueue(random.nextBoolean());
+        yield command;
+      }
+    };
+  }
+
   String chooseSubject() {
     return random.nextInt(4) == 0
         ? Scopes.ofReview(1 + 20 * random.nextInt(3) + random.nextInt(3))
-        : choose(REF_NAMES);
+        : choose(refNames);
   }
 
   <T> T choose(List<T> values) {
@@ -216,10 +245,10 @@ final class Workload {
 
   private RefUpdate.Builder createUpdate(ProjectView view) {
     // Most forwards fail on this network, so a second draw favors names that the site owns.
-    String name = choose(REF_NAMES);
+    String name = choose(refNames);
     return Commands.createUpdate(
         view,
-        view.leases().getOwner(name).equals(view.site()) ? name : choose(REF_NAMES),
+        view.leases().getOwner(name).equals(view.site()) ? name : choose(refNames),
         createObjectId());
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
@@ -11,6 +12,14 @@ class SimulationTest {
     int writeCount = LongStream.range(0, 300).parallel().mapToInt(Simulation::run).sum();
 
     assertThat(writeCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "set the lease of|has 2 owners")
+  void keepsPromisesWhileSettingsChangeAroundADelegation() {
+    assertThat(
+            LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithSettingsChanges).sum())
+        .isGreaterThan(5_000);
   }
 
   @Test
