@@ -14,6 +14,7 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.admin.StreamResumer;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -147,6 +148,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     verifier.start();
     recovery.start();
     new RescueNotifier(site, cluster, scheduler).start();
+    new StreamResumer(site, cluster).start(scheduler);
   }
 
   @Override

@@ -6,10 +6,12 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.Delegation;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.MergeQueueView;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +32,7 @@ public final class DelegationView {
 
   /** Returns whether {@code command} can set the first row of a scope. */
   public static boolean isRelevant(CommandOrBuilder command) {
-    return command.hasProtect()
+    return !Protection.listReservedPatterns(command).isEmpty()
         || !listNewBranches(command).isEmpty()
         || !listMovedScopes(command).isEmpty();
   }
@@ -56,8 +58,7 @@ public final class DelegationView {
     for (String branch : listNewBranches(command)) {
       unclaimed.addAll(listUnclaimedForBranch(project, branch));
     }
-    if (command.hasProtect()) {
-      BranchPattern pattern = new BranchPattern(command.getProtect().getPattern());
+    for (BranchPattern pattern : Protection.listReservedPatterns(command)) {
       listUnclaimedForBranch(project, pattern.getEnclosingScope()).stream()
           .filter(delegation -> Protection.matchesWithin(project, pattern, delegation.getScope()))
           .forEach(unclaimed::add);
@@ -108,6 +109,11 @@ public final class DelegationView {
   }
 
   private static List<String> listNewBranches(CommandOrBuilder command) {
+    // The entry can be built after the queue was turned off and its scope's row deleted.
+    MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();
+    if (!entry.getCommitId().isEmpty()) {
+      return List.of(MergeQueueView.formatRef(entry));
+    }
     return command.getPush().getUpdatesList().stream()
         .filter(update -> update.getOldId().isEmpty() && !update.getNewId().isEmpty())
         .map(RefUpdate::getName)

@@ -47,14 +47,21 @@ public final class LeaseRows {
     boolean firstRow =
         (row.getClaimed() || Scopes.isReview(row.getScope())) && current.getScope().isEmpty();
 
+    // Before format 5, the primary could reserve a scope while a replica claimed an enclosing one.
+    boolean uncheckedReservation =
+        context.record().getFormatVersion() < 5
+            && origin.equals(primary)
+            && row.getSite().equals(primary)
+            && !current.getScope().equals(row.getScope())
+            && context.record().getChangesList().stream().anyMatch(Change::hasProtection);
     checkInvariant(
-        current.getSite().equals(origin) || firstRow,
+        current.getSite().equals(origin) || firstRow || uncheckedReservation,
         "%s set the lease of %s, which %s owns",
         origin,
         row.getScope(),
         current.getSite());
     checkInvariant(
-        row.getEpoch() == current.getEpoch() + 1,
+        row.getEpoch() == current.getEpoch() + 1 || uncheckedReservation,
         "epoch %d of %s does not follow epoch %d",
         row.getEpoch(),
         row.getScope(),

@@ -9,6 +9,7 @@ import dev.legate.core.lease.LeaseView;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
@@ -47,14 +48,29 @@ public final class Protection {
       throw new RefusedException(
           Code.INVALID, "a project has at most %d protection rules".formatted(MAX_RULE_COUNT));
     }
-    BranchPattern pattern = new BranchPattern(text);
-    reserveNames(context, pattern);
-    if (rule.getMergeQueue()) {
-      reserveNames(context, QUEUE_PATTERN);
-    }
+    listReservedPatterns(rule).forEach(pattern -> reserveNames(context, pattern));
     context.emit(
         Change.newBuilder()
             .setProtection(ProtectionChange.newBuilder().addAllRules(otherRules).addRules(rule)));
+  }
+
+  /** Returns the patterns whose names {@code command} may reserve for the primary. */
+  public static List<BranchPattern> listReservedPatterns(CommandOrBuilder command) {
+    return switch (command.getKindCase()) {
+      case PROTECT -> listReservedPatterns(command.getProtect());
+      case PROTECT_DEFAULT_BRANCH ->
+          listReservedPatterns(createDefaultRule(command.getProtectDefaultBranch()));
+      default -> List.of();
+    };
+  }
+
+  private static List<BranchPattern> listReservedPatterns(ProtectionRule rule) {
+    BranchPattern pattern = new BranchPattern(rule.getPattern());
+    return rule.getMergeQueue() ? List.of(pattern, QUEUE_PATTERN) : List.of(pattern);
+  }
+
+  private static ProtectionRule createDefaultRule(String branch) {
+    return DEFAULT_RULE.toBuilder().setPattern(branch).build();
   }
 
   private static void reserveNames(CommandContext context, BranchPattern pattern) {
@@ -94,7 +110,7 @@ public final class Protection {
       throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
     }
     if (!context.view().isProtected(refName)) {
-      protect(context, DEFAULT_RULE.toBuilder().setPattern(branch).build());
+      protect(context, createDefaultRule(branch));
     }
   }
 

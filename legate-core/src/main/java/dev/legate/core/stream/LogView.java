@@ -1,6 +1,7 @@
 package dev.legate.core.stream;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
@@ -208,6 +209,16 @@ public final class LogView {
             findIndexEntry(head.getKey(), VersionVectors.getSequence(peerVector, head.getKey()) + 1)
                 .map(StreamIndexEntry::getPosition)
                 .orElse(0L));
+  }
+
+  /**
+   * Returns whether an earlier release stopped the streams at a record that this one may accept.
+   */
+  public boolean isStoppedByEarlierFormat() {
+    LogState state = state();
+    return !state.getStreamFault().isEmpty()
+        && !state.getRolledBack()
+        && state.getFaultFormatVersion() < FormatVersion.CURRENT;
   }
 
   void requireRunning() {

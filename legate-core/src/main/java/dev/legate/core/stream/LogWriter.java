@@ -2,6 +2,7 @@ package dev.legate.core.stream;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -166,6 +167,7 @@ public final class LogWriter {
     putState(
         state.toBuilder()
             .setStreamFault(reason)
+            .setFaultFormatVersion(reason.isEmpty() ? 0 : FormatVersion.CURRENT)
             .setRolledBack(!reason.isEmpty() && (rolledBack || state.getRolledBack())));
     if (reason.isEmpty()) {
       shardTables.delete(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()));

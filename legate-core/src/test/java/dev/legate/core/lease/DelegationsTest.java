@@ -1,23 +1,22 @@
 package dev.legate.core.lease;
 
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.ProtectionRule;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
-import dev.legate.core.ProjectView;
-import dev.legate.core.ShardStateMachine;
-import dev.legate.core.TestSite;
-import java.util.List;
-import dev.legate.testsupport.ExpectedFailure;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.LeasePin;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DelegationsTest extends TwoSiteFixture {
@@ -50,14 +49,12 @@ class DelegationsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "to contain exactly")
   void mergeQueueNeedsTheClaimOfItsBranches() {
     assertThat(listUnclaimedScopes("refs/heads/gh-*", buildQueueRule()))
         .containsExactly("refs/heads/gh-*");
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "to contain exactly")
   void defaultBranchNeedsTheClaimOfItsName() {
     assertThat(
             listUnclaimedScopes(
@@ -66,7 +63,6 @@ class DelegationsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "set the lease of")
   void acceptsReservationThatFormat4WroteConcurrentlyWithAClaim() {
     WriteBuffer buffer = new WriteBuffer(frankfurt.store);
     Command rule = buildQueueRule().setProjectId(TestSite.PROJECT_ID).setFormatVersion(4).build();
@@ -103,15 +99,16 @@ class DelegationsTest extends TwoSiteFixture {
   private void claimAtBangalore(String scope) {
     bangalore.accept(
         Command.newBuilder()
-            .setClaimScopes(DelegationList.newBuilder().addDelegations(delegateToBangalore(scope))));
+            .setClaimScopes(
+                DelegationList.newBuilder().addDelegations(delegateToBangalore(scope))));
   }
 
   private List<String> listUnclaimedScopes(String delegatedScope, Command.Builder command) {
     MutableTables catalog =
         new MutableTables(new WriteBuffer(new MemoryStore()), ProjectView.CATALOG_ID);
-    catalog.put(DelegationView.ENTRIES, Key.of(delegatedScope), delegateToBangalore(delegatedScope));
-    return new DelegationView(catalog).listUnclaimed(frankfurt.view(), command).stream()
-        .map(Delegation::getScope)
-        .toList();
+    catalog.put(
+        DelegationView.ENTRIES, Key.of(delegatedScope), delegateToBangalore(delegatedScope));
+    return new DelegationView(catalog)
+        .listUnclaimed(frankfurt.view(), command).stream().map(Delegation::getScope).toList();
   }
 }

@@ -36,7 +36,8 @@ final class Installation {
   private final List<SimulatedSite> sites;
   private final Ledger ledger;
   private final LeaseLedger leaseLedger;
-  private SimulatedDelegation delegation = new SimulatedDelegation(SimulatedDelegation.DEFAULT_SCOPE);
+  private SimulatedDelegation delegation =
+      new SimulatedDelegation(SimulatedDelegation.DEFAULT_SCOPE);
   private long recordCount;
 
   private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {

@@ -70,7 +70,7 @@ final class LeaseLedger {
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
         if (command.hasGrantLease()
             || command.hasProtect()
- || command.hasProtectDefaultBranch()
+            || command.hasProtectDefaultBranch()
             || command.hasJoinSites()
             || row.getClaimed()
             || (view.isPrimary() && isPinnedToOwner(view, row))) {

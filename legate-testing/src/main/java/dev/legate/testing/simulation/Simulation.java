@@ -83,7 +83,10 @@ public final class Simulation {
     earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
     int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2);
     // Only a project without branches accepts a default branch that has no lease row.
-    installation = changesSettings && random.nextBoolean() ? Installation.createEmpty(siteCount) : Installation.create(siteCount);
+    installation =
+        changesSettings && random.nextBoolean()
+            ? Installation.createEmpty(siteCount)
+            : Installation.create(siteCount);
     if (changesSettings) {
       installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
       installation.delegation().assignTo(workload.choose(installation.sites()).name());
@@ -109,7 +112,9 @@ public final class Simulation {
 
   /** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.sites().stream().map(SimulatedSite::traceHash).toList();
+    return simulate(seed, /* changesSettings= */ false).installation.sites().stream()
+        .map(SimulatedSite::traceHash)
+        .toList();
   }
 
   private static Simulation simulate(long seed, boolean changesSettings) {
@@ -118,7 +123,13 @@ public final class Simulation {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
       throw new Violation(
-          "seed=%d, changesSettings=%b, step=%d, disaster=%s: %s".formatted(seed, changesSettings, simulation.timeMillis, simulation.disaster, e.getMessage()),
+          "seed=%d, changesSettings=%b, step=%d, disaster=%s: %s"
+              .formatted(
+                  seed,
+                  changesSettings,
+                  simulation.timeMillis,
+                  simulation.disaster,
+                  e.getMessage()),
           e);
     }
     return simulation;

@@ -28,7 +28,10 @@ public final class SimulationCommand {
         .parallel()
         .forEach(seed -> {
           try {
-            writeCount.add(Simulation.run(seed) + Simulation.runWithSettingsChanges(seed) + RepeatSimulation.run(seed));
+            writeCount.add(
+                Simulation.run(seed)
+                    + Simulation.runWithSettingsChanges(seed)
+                    + RepeatSimulation.run(seed));
           } catch (Violation e) {
             failureCount.increment();
             System.out.println(e.getMessage());

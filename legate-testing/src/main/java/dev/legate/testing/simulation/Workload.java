@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.ref.RefNames;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
@@ -22,6 +21,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;

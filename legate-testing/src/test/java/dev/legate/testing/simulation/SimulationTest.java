@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
@@ -15,10 +14,12 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unclaimed-delegation.md", message = "set the lease of|has 2 owners")
   void keepsPromisesWhileSettingsChangeAroundADelegation() {
     assertThat(
-            LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithSettingsChanges).sum())
+            LongStream.concat(LongStream.range(0, 200), LongStream.of(458, 1867))
+                .parallel()
+                .mapToInt(Simulation::runWithSettingsChanges)
+                .sum())
         .isGreaterThan(5_000);
   }
 
