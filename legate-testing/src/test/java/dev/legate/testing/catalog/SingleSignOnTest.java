@@ -3,12 +3,15 @@ package dev.legate.testing.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Json;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -17,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +150,34 @@ class SingleSignOnTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-sso-duplicates-email.md", message = "only once")
+  void givesNoSecondAccountTheAddressOfACodeOwner() throws Exception {
+    admin.post("/api/v3/admin/users", Map.of("login", "lena", "email", "lena@example.com"));
+
+    for (String login : List.of("lena.vogel", "namesake")) {
+      assertThat(
+              signIn(
+                      Map.of(
+                          "sub",
+                          login,
+                          "preferred_username",
+                          login,
+                          "email",
+                          "lena@example.com",
+                          "email_verified",
+                          true))
+                  .uri())
+          .hasPath("/projects");
+    }
+
+    List<String> logins = admin.getAllPages("/api/v3/users").findValuesAsText("login");
+    assertThat(logins)
+        .map(login -> admin.get("/api/v3/users/" + login).path("email").asText())
+        .containsOnlyOnce("lena@example.com");
+    assertThat(logins).contains("lena", "namesake").doesNotContain("lena.vogel");
+  }
+
+  @Test
   void signsInKnownUserDuringCut() throws Exception {
     Map<String, Object> claims = Map.of("sub", "4", "preferred_username", "arjun");
     assertThat(signIn(claims).statusCode()).isEqualTo(200);
@@ -157,6 +189,53 @@ class SingleSignOnTest {
     } finally {
       cluster.recoverFromFaults();
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "expected: \"none\"")
+  void endsGrantsOfRemovedMemberWhomAnOmittedClaimHadAlreadyRemoved() throws Exception {
+    joinMirroredTeam("omitted");
+    admin.post("/api/v3/orgs/org-omitted/repos", Map.of("name", "ledger"));
+    String collaborator = "/api/v3/repos/org-omitted/ledger/collaborators/omitted";
+    admin.put(collaborator, Map.of("permission", "admin"));
+    assertThat(signIn(Map.of("sub", "omitted", "preferred_username", "omitted")).uri())
+        .hasPath("/projects");
+
+    admin.delete("/api/v3/orgs/org-omitted/members/omitted");
+
+    assertThat(admin.get(collaborator + "/permission").path("permission").asText())
+        .isEqualTo("none");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "Expecting empty")
+  void readsStringWithSpaceAsOneGroup() throws Exception {
+    joinMirroredTeam("spaced");
+
+    signInWithGroups(cluster.replica(), "spaced", "Domain Users");
+
+    assertThat(listTeamMembers("spaced")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "Expecting empty")
+  void appliesRemovalAfterCutUnlessALaterSignInSupersedesIt() throws Exception {
+    joinMirroredTeam("returned");
+    joinMirroredTeam("departed");
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      signInWithGroups(cluster.replica(), "returned", List.of("other"));
+      signInWithGroups(cluster.primary(), "returned", List.of("returned"));
+      signInWithGroups(cluster.replica(), "departed", List.of("other"));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+
+    // Claims are delivered in the order in which their users were created.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(listTeamMembers("departed")).isEmpty());
+    assertThat(listTeamMembers("returned")).containsExactly("returned");
   }
 
   @Test
@@ -204,8 +283,34 @@ class SingleSignOnTest {
         .containsExactly("meera");
   }
 
-  /** Follows all redirects in a new browser, and returns the last response. */
+  /** Creates a user in a team of a new organization, which mirrors the group {@code login}. */
+  private static void joinMirroredTeam(String login) throws IOException, InterruptedException {
+    admin.post("/api/v3/admin/organizations", Map.of("login", "org-" + login));
+    admin.post(
+        "/api/v3/orgs/org-" + login + "/teams", Map.of("name", "team", "external_group", login));
+    cluster.awaitConvergence();
+    signInWithGroups(cluster.replica(), login, List.of(login));
+    assertThat(listTeamMembers(login)).containsExactly(login);
+  }
+
+  private static List<String> listTeamMembers(String login) {
+    return admin.get("/api/v3/orgs/org-" + login + "/teams/team/members").findValuesAsText("login");
+  }
+
+  private static void signInWithGroups(TestSite site, String login, Object groups)
+      throws IOException, InterruptedException {
+    assertThat(
+            signIn(site, Map.of("sub", login, "preferred_username", login, "groups", groups)).uri())
+        .hasPath("/projects");
+  }
+
   private static HttpResponse<String> signIn(Map<String, Object> claims)
+      throws IOException, InterruptedException {
+    return signIn(cluster.replica(), claims);
+  }
+
+  /** Follows all redirects in a new browser, and returns the last response. */
+  private static HttpResponse<String> signIn(TestSite site, Map<String, Object> claims)
       throws IOException, InterruptedException {
     Json.MAPPER.writeValue(getAccountFile().toFile(), claims);
     try (HttpClient browser =
@@ -213,7 +318,7 @@ class SingleSignOnTest {
             .version(HttpClient.Version.HTTP_1_1)
             .cookieHandler(new CookieManager())
             .build()) {
-      URI url = cluster.replica().url().resolve("/login/oidc?return_to=/projects");
+      URI url = site.url().resolve("/login/oidc?return_to=/projects");
       // The flow has more redirects than HttpClient follows by itself.
       for (int redirectCount = 0; redirectCount < 10; redirectCount++) {
         HttpResponse<String> response =

@@ -1,0 +1,105 @@
+package dev.legate.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditThroughCutTest {
+  private static final Map<String, Object> HOOK =
+      Map.of("active", false, "config", Map.of("url", "http://127.0.0.1/hook"));
+
+  private final TestCluster cluster = TestCluster.shared();
+  private final RestClient admin = cluster.primary().api(cluster.admin());
+  private final TestUser user = cluster.createUser("asha");
+
+  @Test
+  @ExpectedFailure(journal = "bug-audit-log-omits-grants.md", message = "project.set")
+  void listsCreationOfProjectThatPrecedesOlderRecordOfReplica() {
+    TestProject earlier = cluster.createProject(user);
+    cluster.cutLinkAndAwaitDetection();
+    cluster.replica().api(user).post(earlier.apiPath("/hooks"), HOOK);
+    cluster.primary().api(user).post("/api/v3/user/repos", Map.of("name", "later"));
+    healLink();
+
+    assertThat(
+            admin
+                .getAllPages(
+                    new TestProject(user.login(), "later").legateApiPath("/audit-log?per_page=1"))
+                .findValuesAsText("action"))
+        .contains("project.set");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-write-after-revocation-not-flagged.md", message = "grant_reduced")
+  void keepsFlagAfterItsAuthorLeavesTheTeam(@TempDir Path directory) {
+    TestProject project = new TestProject("org-" + user.login(), "ledger");
+    String organization = "/api/v3/orgs/" + project.owner();
+    String membership = organization + "/teams/payments/memberships/" + user.login();
+    String grant = organization + "/teams/payments/repos/" + project.fullName();
+    admin.post("/api/v3/admin/organizations", Map.of("login", project.owner()));
+    admin.post(organization + "/repos", Map.of("name", project.name()));
+    admin.post(organization + "/teams", Map.of("name", "payments"));
+    admin.put(membership, Map.of());
+    admin.put(grant, Map.of("permission", "write"));
+    cluster.awaitConvergence();
+    StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+    git.commitFile("file", "text", "Add a file");
+
+    cluster.cutLinkAndAwaitDetection();
+    admin.delete(grant);
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/late");
+    admin.delete(membership);
+    healLink();
+
+    assertFlagged(project, "grant_reduced");
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-write-after-revocation-not-flagged.md",
+      message = "user_suspended")
+  void flagsWebhookOfSuspendedUser() {
+    TestProject project = cluster.createProject(user);
+    cluster.cutLinkAndAwaitDetection();
+    admin.put("/api/v3/users/" + user.login() + "/suspended", null);
+    cluster.replica().api(user).post(project.apiPath("/hooks"), HOOK);
+    healLink();
+
+    assertFlagged(project, "user_suspended");
+  }
+
+  private void healLink() {
+    cluster.healLink();
+    cluster.awaitConvergence();
+  }
+
+  private void assertFlagged(TestProject project, String flag) {
+    assertThat(listFlags(project.legateApiPath("/audit-log"))).containsExactly(flag);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(listFlags("/api/legate/v1/audit-log")).containsExactly(flag));
+  }
+
+  private List<String> listFlags(String path) {
+    return admin
+        .getAllPages(path + "?flagged=true&actor=" + user.login())
+        .findValues("flags")
+        .stream()
+        .flatMap(JsonNode::valueStream)
+        .map(JsonNode::asText)
+        .toList();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.legate.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+class TerminalOutputTest {
+  @Test
+  @ExpectedFailure(journal = "bug-error-prints-escape-sequences.md", message = "not to contain")
+  void printsNoControlCharacterOfAnErrorMessage() {
+    TestCluster cluster = TestCluster.shared();
+
+    ProcessResult result =
+        cluster
+            .primary()
+            .runCli(cluster.admin(), "user", "create-token", "--scopes", "\u001b[2Jname");
+
+    assertThat(result.output()).contains("unknown scope", "[2Jname").doesNotContain("\u001b");
+  }
+}
