@@ -57,7 +57,7 @@ public final class CommandContext {
             .putAllDependencies(VersionVectors.getOtherSequences(log.getApplied(), site))
             .setCatalogVersion(command.getCatalogVersion())
             .setRequestId(command.getRequestId())
-            .setActor(command.getActor())
+            .setActor(command.getActor().toBuilder().clearAuthorization())
             .setWriterSite(command.hasForwarding() ? command.getForwarding().getSite() : site)
             .setTimeMillis(command.getTimeMillis())
             .setLogicalTime(Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000));
@@ -82,7 +82,7 @@ public final class CommandContext {
   }
 
   public Actor actor() {
-    return command.getActor();
+    return record.getActor();
   }
 
   /** Returns the evaluating site. */

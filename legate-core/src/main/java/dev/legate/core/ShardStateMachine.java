@@ -3,6 +3,7 @@ package dev.legate.core;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
@@ -148,6 +149,8 @@ public final class ShardStateMachine {
     if (earlierResult.isPresent()) {
       return repeatResult(earlierResult.get());
     }
+    // After the request table, so that the repeat of a committed request is not refused.
+    Authorizations.requireUnrevoked(new ProjectView(tables, site), command.getActor());
     requireCurrentPruneEpoch(log, command.getObjects());
     RecordParts.requireDeliverable(command.getObjects());
     return runHandler(tables, command, CommandHandlers::handle);

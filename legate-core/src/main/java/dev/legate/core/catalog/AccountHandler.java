@@ -5,6 +5,7 @@ import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
@@ -118,6 +119,10 @@ final class AccountHandler {
     removeCredential(id.getUserId(), catalog.requireToken(id.getUserId(), id.getId()).getId());
   }
 
+  void deleteAllTokens(long userId) {
+    removeCredentials(userId, Lists.transform(catalog.listTokens(userId), AccessToken::getId));
+  }
+
   void addSshKey(SshKey key) {
     String holder =
         key.getDeployKey()
@@ -154,15 +159,19 @@ final class AccountHandler {
             || key.getExpiresAtMillis() > previous.getExpiresAtMillis());
   }
 
-  /** Removes a token or a key, and all that were created with it, directly or indirectly. */
   private void removeCredential(long userId, long id) {
+    removeCredentials(userId, List.of(id));
+  }
+
+  /** Removes tokens or keys, and all that were created with them, directly or indirectly. */
+  private void removeCredentials(long userId, List<Long> ids) {
     List<AccessToken> tokens = catalog.listTokens(userId);
     List<SshKey> keys = catalog.listSshKeys(userId);
     ListMultimap<Long, Long> idsByIssuer = ArrayListMultimap.create();
     tokens.forEach(token -> idsByIssuer.put(token.getIssuerId(), token.getId()));
     keys.forEach(key -> idsByIssuer.put(key.getIssuerId(), key.getId()));
     Set<Long> removedIds =
-        ImmutableSet.copyOf(Traverser.<Long>forGraph(idsByIssuer::get).breadthFirst(id));
+        ImmutableSet.copyOf(Traverser.<Long>forGraph(idsByIssuer::get).breadthFirst(ids));
     tokens.stream()
         .filter(token -> removedIds.contains(token.getId()))
         .forEach(token -> transaction.remove(CatalogChange.newBuilder().setToken(token)));
@@ -173,9 +182,7 @@ final class AccountHandler {
 
   /** The caller authenticated from a copy of the catalog that may predate the issuer's removal. */
   private void requireIssuer(long userId, long issuerId) {
-    if (issuerId != 0
-        && catalog.listTokens(userId).stream().noneMatch(token -> token.getId() == issuerId)
-        && catalog.listSshKeys(userId).stream().noneMatch(key -> key.getId() == issuerId)) {
+    if (issuerId != 0 && !catalog.hasCredential(userId, issuerId)) {
       throw new RefusedException(Code.FORBIDDEN, "credential %d was revoked".formatted(issuerId));
     }
   }

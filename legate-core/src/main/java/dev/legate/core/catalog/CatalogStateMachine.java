@@ -4,7 +4,6 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Refusal.Code;
@@ -19,7 +18,6 @@ public final class CatalogStateMachine {
           Code.INVALID, "catalog command for projectId=" + context.view().projectId());
     }
     CatalogTransaction transaction = new CatalogTransaction(context);
-    requireCurrentActor(transaction.catalog(), context.actor());
     AccountHandler accounts = new AccountHandler(transaction);
     TeamHandler teams = new TeamHandler(transaction);
     ProjectHandler projects = new ProjectHandler(transaction);
@@ -30,6 +28,7 @@ public final class CatalogStateMachine {
       case UPDATE_ACCOUNT -> accounts.updateAccount(command.getUpdateAccount());
       case CREATE_TOKEN -> accounts.createToken(command.getCreateToken());
       case DELETE_TOKEN -> accounts.deleteToken(command.getDeleteToken());
+      case DELETE_ALL_TOKENS -> accounts.deleteAllTokens(command.getDeleteAllTokens());
       case ADD_SSH_KEY -> accounts.addSshKey(command.getAddSshKey());
       case DELETE_SSH_KEY -> accounts.deleteSshKey(command.getDeleteSshKey());
       case PUT_RESCUE_NOTICE -> accounts.putRescueNotice(command.getPutRescueNotice());
@@ -49,18 +48,5 @@ public final class CatalogStateMachine {
 
   public static void apply(ChangeContext context, CatalogChange change) {
     new CatalogWriter(context).apply(change);
-  }
-
-  /** The caller authorized the command from a copy that may predate a suspension or a demotion. */
-  private static void requireCurrentActor(CatalogView catalog, Actor actor) {
-    boolean revoked =
-        catalog
-            .findAccount(actor.getUserId())
-            .filter(user -> user.getSuspended() || (actor.getAdmin() && !user.getSiteAdmin()))
-            .isPresent();
-    if (revoked) {
-      throw new RefusedException(
-          Code.FORBIDDEN, "%s has been suspended or demoted".formatted(actor.getLogin()));
-    }
   }
 }

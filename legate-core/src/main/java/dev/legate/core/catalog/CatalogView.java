@@ -111,6 +111,13 @@ public final class CatalogView {
     return tables.list(CatalogTables.TOKENS_BY_USER, Key.of(userId));
   }
 
+  /** Returns whether the user or project {@code holderId} has a token or a key with {@code id}. */
+  boolean hasCredential(long holderId, long id) {
+    Key key = Key.of(holderId).add(id);
+    return tables.find(CatalogTables.TOKENS_BY_USER, key).isPresent()
+        || tables.find(CatalogTables.KEYS_BY_USER, key).isPresent();
+  }
+
   public Optional<SshKey> findSshKey(String fingerprint) {
     return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
   }

@@ -49,6 +49,8 @@ class CatalogCostTest {
         measure(command -> command.getAddSshKeyBuilder().setUserId(userId).setFingerprint(name));
     measure(command -> command.getDeleteTokenBuilder().setUserId(userId).setId(tokenId));
     measure(command -> command.getDeleteSshKeyBuilder().setUserId(userId).setId(keyId));
+    measure(command -> command.getCreateTokenBuilder().setUserId(userId).setHash(name));
+    measure(command -> command.setDeleteAllTokens(userId));
     long teamId =
         measure(command -> command.getCreateTeamBuilder().setOrganizationId(ownerId).setName(name));
     measure(command -> command.getUpdateTeamBuilder().setId(teamId).setDescription(name));

@@ -112,7 +112,8 @@ public final class LeaseDefaults {
     }
     // A removal is stored too, so that it hides the default's cursor.
     LocalMutation.Builder mutation =
-        LocalEntries.putMessage(SETTING_PREFIX + toKey(leaseDefault), leaseDefault);
+        LocalEntries.putMessage(
+            SETTING_PREFIX + toKey(leaseDefault), leaseDefault.toBuilder().clearActor().build());
     if (!leaseDefault.getSite().isEmpty()
         && !site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
       throw new RefusedException(
@@ -122,6 +123,7 @@ public final class LeaseDefaults {
         router.execute(
             site.newCommand(CATALOG_ID)
                 .setRequestId(leaseDefault.getRequestId())
+                .setActor(leaseDefault.getActor())
                 .setWriteSetting(mutation)
                 .build()));
     return Empty.getDefaultInstance();

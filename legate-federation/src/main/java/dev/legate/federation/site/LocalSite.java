@@ -12,6 +12,7 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
@@ -166,6 +167,22 @@ public final class LocalSite {
   /** Returns a command with the inputs that the state machine may not read for itself. */
   public Command.Builder newCommand(long projectId) {
     return stamp(Command.newBuilder().setProjectId(projectId));
+  }
+
+  /** Marks a project's command if this site knows that its actor's access has been revoked. */
+  @CanIgnoreReturnValue
+  public Command.Builder checkAuthorization(Command.Builder command) {
+    long version = command.getActor().getAuthorization().getCatalogVersion();
+    if (version == 0 || command.getProjectId() == CATALOG_ID) {
+      return command;
+    }
+    CatalogView catalog = catalog();
+    // An older catalog may not have the credential or the grant yet.
+    if (catalog.getVersion() >= version
+        && new Authorizations(catalog).isRevoked(command.getActor())) {
+      command.getActorBuilder().getAuthorizationBuilder().setRevoked(true);
+    }
+    return command.setCatalogVersion(version);
   }
 
   @CanIgnoreReturnValue

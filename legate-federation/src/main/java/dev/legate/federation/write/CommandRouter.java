@@ -92,7 +92,7 @@ public final class CommandRouter {
   public CommandResult execute(Command command) {
     try {
       site.requireWritable();
-      Command.Builder stamped = site.stamp(command.toBuilder());
+      Command.Builder stamped = site.stamp(site.checkAuthorization(command.toBuilder()));
       if (command.getRequestId().isEmpty()) {
         stamped.setRequestId(UUID.randomUUID().toString());
       }

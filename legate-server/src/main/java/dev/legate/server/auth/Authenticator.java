@@ -112,12 +112,15 @@ public final class Authenticator {
                       createPrincipal(
                           view.requireAccount(token.getUserId()),
                           token.getScopesList(),
-                          credential));
+                          credential.toBuilder().setId(token.getId()).build()));
           case SSH_KEY_FINGERPRINT ->
               view.findSshKey(credential.getSshKeyFingerprint())
                   .filter(key -> !isExpired(key.getExpiresAtMillis()))
                   .map(key ->
-                      createPrincipal(getAccount(view, key), key.getScopesList(), credential));
+                      createPrincipal(
+                          getAccount(view, key),
+                          key.getScopesList(),
+                          credential.toBuilder().setId(key.getId()).build()));
           case EXTERNAL_ID ->
               view.findUserByExternalId(credential.getExternalId())
                   .map(user -> new Principal(user, TokenScope.ALL, credential));

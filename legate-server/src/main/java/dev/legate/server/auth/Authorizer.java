@@ -114,7 +114,7 @@ public final class Authorizer {
     Permission permission = new ProjectPermissions(view).getPermission(principal, project);
     return permission == Permission.NONE
         ? Optional.empty()
-        : Optional.of(new ProjectAccess(project, principal, permission));
+        : Optional.of(new ProjectAccess(project, principal, permission, view.getVersion()));
   }
 
   /** Tells the author of a push that arrived during the project's deletion where it is. */

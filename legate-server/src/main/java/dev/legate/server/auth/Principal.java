@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.proto.Credential;
 
@@ -49,7 +50,23 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
 
   /** Returns the actor for commands that concern the installation and not one project. */
   public Actor toActor() {
-    return Actor.newBuilder().setUserId(id()).setLogin(login()).setAdmin(isSiteAdmin()).build();
+    return Actor.newBuilder()
+        .setUserId(id())
+        .setLogin(login())
+        .setAdmin(isSiteAdmin())
+        .setAuthorization(
+            Authorization.newBuilder()
+                .setCredentialId(credential.getId())
+                .setHolderId(isDeployKey() ? user.getProjectId() : id())
+                .setSiteAdmin(isSiteAdmin()))
+        .build();
+  }
+
+  /** Returns the actor for commands that need an owner of the organization. */
+  public Actor toOwnerActor(long organizationId) {
+    Actor.Builder actor = toActor().toBuilder();
+    actor.getAuthorizationBuilder().setOrganizationId(organizationId).setOrganizationOwner(true);
+    return actor.build();
   }
 
   @Override

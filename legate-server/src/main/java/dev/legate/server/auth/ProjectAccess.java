@@ -8,7 +8,8 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 
 /** A principal's permission in a project, as {@link Authorizer} found it. At least read. */
-public record ProjectAccess(Project project, Principal principal, Permission permission) {
+public record ProjectAccess(
+    Project project, Principal principal, Permission permission, long catalogVersion) {
   public long projectId() {
     return project.getId();
   }
@@ -32,7 +33,18 @@ public record ProjectAccess(Project project, Principal principal, Permission per
   }
 
   public Actor toActor() {
-    return principal.toActor().toBuilder().setAdmin(has(Permission.ADMIN)).build();
+    return toCatalogActor().toBuilder().setAdmin(has(Permission.ADMIN)).build();
+  }
+
+  /** Returns the actor for the catalog's commands that concern this project. */
+  public Actor toCatalogActor() {
+    Actor.Builder actor = principal.toActor().toBuilder();
+    actor
+        .getAuthorizationBuilder()
+        .setProjectId(projectId())
+        .setRole(permission.toRole())
+        .setCatalogVersion(catalogVersion);
+    return actor.build();
   }
 
   /** Starts a command to this project on behalf of the principal. */

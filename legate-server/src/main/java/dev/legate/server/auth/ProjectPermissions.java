@@ -3,6 +3,7 @@ package dev.legate.server.auth;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
@@ -127,27 +128,10 @@ public final class ProjectPermissions {
   }
 
   private Permission getUserPermission(long userId, Project project) {
-    if (project.getOwnerId() == userId) {
-      return Permission.ADMIN;
-    }
-    Permission permission = Permission.fromRole(catalog.getGrantedRole(project.getId(), userId));
-    for (Membership membership : catalog.listMemberships(userId, project.getOwnerId())) {
-      Permission conferred =
-          membership.getTeamId() == 0
-              ? getOrganizationPermission(membership)
-              : Permission.fromRole(
-                  catalog.getGrantedRole(project.getId(), membership.getTeamId()));
-      permission = Comparators.max(permission, conferred);
-    }
-    return project.getVisibility() == Project.Visibility.INTERNAL
-        ? Comparators.max(permission, Permission.READ)
-        : permission;
+    return Permission.fromRole(new Authorizations(catalog).getProjectRole(userId, project));
   }
 
   private Permission getOrganizationPermission(Membership membership) {
-    return membership.getAdmin()
-        ? Permission.ADMIN
-        : Permission.fromRole(
-            catalog.requireAccount(membership.getOrganizationId()).getMemberRole());
+    return Permission.fromRole(new Authorizations(catalog).getOrganizationRole(membership));
   }
 }

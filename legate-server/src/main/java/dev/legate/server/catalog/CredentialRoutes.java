@@ -4,9 +4,6 @@ import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.http.AccessRule.AUTHENTICATED;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.AccessToken;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.SessionService;
@@ -79,20 +76,7 @@ final class CredentialRoutes {
   }
 
   private void deleteAllTokens(RequestContext request) {
-    for (AccessToken token : users.listTokens(request.principal(), getUserId(request))) {
-      try {
-        users.deleteToken(
-            request.principal(),
-            token.getUserId(),
-            token.getId(),
-            request.requestId() + "-" + token.getId());
-      } catch (RefusedException e) {
-        // A token that is not found was removed together with its issuer.
-        if (e.getCode() != Code.NOT_FOUND) {
-          throw e;
-        }
-      }
-    }
+    users.deleteAllTokens(request.principal(), getUserId(request), request.requestId());
     request.respondNoContent();
   }
 

@@ -9,6 +9,7 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
@@ -50,7 +51,7 @@ public final class DefaultBranches {
       }
       UpdateProject.Builder update =
           UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
-      executeUpdate(access, update, /* requestId= */ "");
+      executeUpdate(access, access.toCatalogActor(), update, /* requestId= */ "");
       return List.of("%s is now the default branch, and is protected.".formatted(branch.get()));
     } catch (RefusedException | OutcomeUnknownException e) {
       return List.of("Select the default branch in the project's settings: " + e.getMessage());
@@ -58,17 +59,15 @@ public final class DefaultBranches {
   }
 
   /** Commits {@code update} to the catalog, after protecting the default branch that it selects. */
-  void executeUpdate(ProjectAccess access, UpdateProject.Builder update, String requestId) {
+  void executeUpdate(
+      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
     String branch = update.getDefaultBranch();
     boolean addedRule =
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
             && protectBranch(access, branch);
     try {
-      catalog.execute(
-          access.principal().toActor(),
-          CatalogCommand.newBuilder().setUpdateProject(update),
-          requestId);
+      catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);
     } catch (RefusedException e) {
       if (addedRule
           && federation

@@ -40,15 +40,13 @@ public record DeployKeyService(Catalog catalog) {
     return getKey(
         access,
         catalog.execute(
-            access.principal().toActor(),
-            CatalogCommand.newBuilder().setAddSshKey(key),
-            requestId));
+            access.toCatalogActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId));
   }
 
   public void deleteKey(ProjectAccess access, long id, String requestId) {
     access.require(Permission.ADMIN);
     CredentialId.Builder key = CredentialId.newBuilder().setUserId(access.projectId()).setId(id);
     catalog.execute(
-        access.principal().toActor(), CatalogCommand.newBuilder().setDeleteSshKey(key), requestId);
+        access.toCatalogActor(), CatalogCommand.newBuilder().setDeleteSshKey(key), requestId);
   }
 }

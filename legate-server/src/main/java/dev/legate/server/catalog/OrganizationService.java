@@ -141,6 +141,6 @@ public final class OrganizationService {
   private long executeAsOwner(
       Principal caller, long organizationId, CatalogCommand.Builder command, String requestId) {
     requireOwner(catalog.syncView(), caller, organizationId);
-    return catalog.execute(caller.toActor(), command, requestId);
+    return catalog.execute(caller.toOwnerActor(organizationId), command, requestId);
   }
 }

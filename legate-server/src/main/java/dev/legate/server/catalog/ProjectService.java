@@ -5,6 +5,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Grant;
@@ -53,7 +54,7 @@ public final class ProjectService {
     }
     long id =
         catalog.execute(
-            caller.toActor(),
+            addCreationRight(caller.toActor(), owner),
             CatalogCommand.newBuilder()
                 .setCreateProject(settings.toBuilder().setOwnerId(owner.getId())),
             requestId);
@@ -63,7 +64,8 @@ public final class ProjectService {
           catalog
               .findInSite(view -> view.findProject(id))
               .orElseGet(() -> catalog.view().requireProject(id));
-      ProjectAccess access = new ProjectAccess(project, caller, Permission.ADMIN);
+      ProjectAccess access =
+          new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion());
       if (!project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())) {
         defaultBranches.protectBranch(access, project.getDefaultBranch());
       }
@@ -95,7 +97,11 @@ public final class ProjectService {
   /** Moves a project to an owner for which the caller could create one. Teams lose their grants. */
   public Project transferProject(ProjectAccess access, String ownerLogin, String requestId) {
     Account owner = requireCreationRight(access.principal(), ownerLogin);
-    return executeUpdate(access, UpdateProject.newBuilder().setOwnerId(owner.getId()), requestId);
+    return executeUpdate(
+        access,
+        addCreationRight(access.toCatalogActor(), owner),
+        UpdateProject.newBuilder().setOwnerId(owner.getId()),
+        requestId);
   }
 
   /**
@@ -144,7 +150,7 @@ public final class ProjectService {
       throw new RefusedException(Code.CONFLICT, "project %d is not deleted".formatted(projectId));
     }
     return setLifecycle(
-        new ProjectAccess(project, caller, Permission.ADMIN),
+        new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion()),
         Project.Lifecycle.ARCHIVED,
         requestId);
   }
@@ -166,7 +172,7 @@ public final class ProjectService {
             .setGranteeId(granteeId)
             .setRole(permission.toRole());
     catalog.execute(
-        access.principal().toActor(), CatalogCommand.newBuilder().setPutGrant(grant), requestId);
+        access.toCatalogActor(), CatalogCommand.newBuilder().setPutGrant(grant), requestId);
   }
 
   private static Member describeGrant(CatalogView view, Grant grant) {
@@ -183,9 +189,23 @@ public final class ProjectService {
 
   private Project executeUpdate(
       ProjectAccess access, UpdateProject.Builder update, String requestId) {
+    return executeUpdate(access, access.toCatalogActor(), update, requestId);
+  }
+
+  private Project executeUpdate(
+      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
     access.require(Permission.ADMIN);
-    defaultBranches.executeUpdate(access, update.setId(access.projectId()), requestId);
+    defaultBranches.executeUpdate(access, actor, update.setId(access.projectId()), requestId);
     return catalog.syncView().requireProject(access.projectId());
+  }
+
+  /** Adds the membership on which {@link #requireCreationRight} relied. */
+  private static Actor addCreationRight(Actor actor, Account owner) {
+    Actor.Builder creator = actor.toBuilder();
+    if (owner.getId() != actor.getUserId()) {
+      creator.getAuthorizationBuilder().setOrganizationId(owner.getId());
+    }
+    return creator.build();
   }
 
   private Account requireCreationRight(Principal caller, String ownerLogin) {

@@ -165,6 +165,13 @@ public final class UserService {
     catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteToken(id), requestId);
   }
 
+  /** Uses one command, because the caller's own token can be among the deleted ones. */
+  void deleteAllTokens(Principal caller, long userId, String requestId) {
+    requireSelfOrSiteAdmin(caller, userId);
+    catalog.execute(
+        caller.toActor(), CatalogCommand.newBuilder().setDeleteAllTokens(userId), requestId);
+  }
+
   /**
    * Adds a key with the caller's scopes and expiry. An empty {@code title} selects the key's
    * comment.

@@ -52,6 +52,7 @@ final class LeaseDefaultRoutes {
             .setSite(site)
             .setPinned(body.pinned())
             .setRequestId(request.requestId())
+            .setActor(request.principal().toActor())
             .build();
     defaults.put(leaseDefault);
     request.respond(toJson(leaseDefault));
@@ -63,6 +64,7 @@ final class LeaseDefaultRoutes {
             .setOrganizationId(getOrganizationId(request))
             .setScope(LeaseRoutes.readScopeParam(request))
             .setRequestId(request.requestId())
+            .setActor(request.principal().toActor())
             .build());
     request.respondNoContent();
   }

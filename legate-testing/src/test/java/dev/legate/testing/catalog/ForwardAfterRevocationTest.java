@@ -9,7 +9,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -20,9 +19,6 @@ import org.junit.jupiter.api.Test;
 
 class ForwardAfterRevocationTest {
   @Test
-  @ExpectedFailure(
-      journal = "bug-forward-after-revocation.md",
-      message = "grant of the removed member")
   void refusesForwardedChangesOfRemovedMemberAndRevokedToken() {
     TestCluster cluster = TestCluster.shared();
     RestClient admin = cluster.primary().api(cluster.admin());
