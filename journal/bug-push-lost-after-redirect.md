@@ -11,7 +11,7 @@ actual ref to return to its old ID instead. It took the new push for a copy, and
 **Fix.** A redirected push ends its user's generation. Independently of that, no copy is acknowledged unless its refs have the pushed
 values (`RequestView.canAcknowledgeCopy`). Otherwise the outcome is unknown and the generation ends, so the next run applies.
 
-**Cost.** Git's own repeat reports `outcome unknown` if someone has changed the ref in between. Three tests expected an acknowledgement
+**Cost.** Git's own repeat reports `outcome unknown` if someone has changed the ref in between. Four tests expected an acknowledgement
 for a copy whose branch was deleted. They now require `outcome unknown`, and still require that the branch stays deleted.
 
 **Test.** `BranchRedirectTest.appliesEqualPushAgainAfterItsRedirectedBranchIsResetOrDeleted`.

@@ -214,7 +214,7 @@ class HaproxyTest {
       running.set(haproxy);
       haproxy.configureRemote(git, user, project);
 
-      git.run("push", "origin", "main:topic");
+      assertThat(git.tryRun("push", "origin", "main:topic").stderr()).contains("(outcome unknown)");
 
       assertThat(proxy.countPushes()).isEqualTo(2);
       assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/topic");
