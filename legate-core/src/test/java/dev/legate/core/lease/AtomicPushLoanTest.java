@@ -1,5 +1,6 @@
 package dev.legate.core.lease;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -99,6 +100,49 @@ class AtomicPushLoanTest extends TwoSiteFixture implements Routing.Environment {
     assertThat(completeStep(step, disconnected)).isInstanceOf(RoutingStep.Unknown.class);
     assertThat(completeStep(step, CommandResult.getDefaultInstance()))
         .isEqualTo(new RoutingStep.Answer(conflict));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-atomic-push-borrows-site-branch.md", message = "LEASE_REQUIRED")
+  void neverBorrowsABranchUnderItsOwnersName() {
+    frankfurt.deliverTo(bangalore);
+
+    for (TestSite site : List.of(frankfurt, bangalore)) {
+      for (String other : List.of("main", "frankfurt/x")) {
+        assertThat(site.expectRefusal(buildAtomicPush("bangalore/x", other), Code.CONFLICT).getMessage())
+            .contains("bangalore/x", "--atomic");
+      }
+    }
+    frankfurt.expectRefusal(buildAtomicPush("bangalore/x", "topic"), Code.NOT_OWNER);
+    bangalore.expectRefusal(buildAtomicPush("frankfurt/x", "team/x"), Code.NOT_OWNER);
+    Command.Builder forwarded = buildAtomicPush("bangalore/x", "topic");
+    forwarded.getForwardingBuilder().setSite(frankfurt.name);
+    assertThat(bangalore.expectRefusal(forwarded, Code.LEASE_REQUIRED).getRequiredScopesList())
+        .containsExactly("refs/heads/topic");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rename-to-parent.md", message = "while another site owns")
+  void replacesABorrowedBranchWithItsParentName() {
+    frankfurt.grant("refs/heads/topic/wip", bangalore);
+    frankfurt.deliverTo(bangalore);
+    bangalore.accept(bangalore.buildPush("topic/wip", 2));
+    bangalore.deliverTo(frankfurt);
+    Command.Builder rename = frankfurt.buildPush("topic/wip", 0);
+    rename.getPushBuilder().setAtomic(true).mergeFrom(frankfurt.buildPush("topic", 2).getPush());
+    recallScopes(frankfurt.expectRefusal(rename, Code.LEASE_REQUIRED).getRequiredScopesList());
+
+    frankfurt.accept(rename);
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(bangalore.getOwner("topic/wip")).isEqualTo("bangalore");
+    bangalore.expectRefusal(bangalore.buildPush("topic/wip", 3), Code.ALREADY_EXISTS);
+  }
+
+  private Command.Builder buildAtomicPush(String first, String second) {
+    Command.Builder command = frankfurt.buildPush(first, 2);
+    command.getPushBuilder().setAtomic(true).mergeFrom(frankfurt.buildPush(second, 2).getPush());
+    return command;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.legate.server.config;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,6 +93,12 @@ class NodeConfigTest {
     assertThat(manual).contains(streamKeys(NodeConfig.class).map(key -> "`" + key + "`").toList());
     assertThat(load(Splitter.onPattern("```(yaml)?").splitToList(manual).get(1)).nodes())
         .hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-outbox-limit.md", message = "9223372036854775807")
+  void limitsTheOutboxOnlyByDiskSpaceByDefault() throws IOException {
+    assertThat(load(MINIMAL).federation().outboxLimitBytes()).isEqualTo(Long.MAX_VALUE);
   }
 
   private static Stream<String> streamKeys(Class<?> type) {

@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +46,20 @@ class RequestBodyTest {
         .fuzzText(input -> {
           var _ = readBody(input).parseJson(Input.class);
         });
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unpaired-surrogate.md", message = "raise a throwable")
+  void refusesTextThatUtf8CannotEncode() throws IOException {
+    for (String json :
+        List.of(
+            "{\"title\":\"a\\ud83d\"}",
+            "{\"config\":{\"\\ude00\":1}}",
+            "{\"config\":{\"a\":[\"\\ude00\\ud83d\"]}}")) {
+      assertThatThrownBy(() -> readBody(json).parseJson(Input.class)).isInstanceOf(HttpError.class);
+    }
+    assertThat(readBody("{\"title\":\"\\ud83d\\ude00\"}").parseJson(Input.class).title())
+        .isEqualTo(Character.toString(0x1f600));
   }
 
   private static RequestBody readBody(String text) throws IOException {

@@ -1,5 +1,6 @@
 package dev.legate.testing.git;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -108,6 +109,15 @@ class RawPushTest {
     assertThat(postGzip("plain".getBytes(UTF_8)).status()).isEqualTo(400);
     assertThat(postGzip(body.toByteArray()).body()).contains("ok " + BRANCH);
     assertThat(client.listRefs()).containsEntry(BRANCH, root.id());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unpaired-surrogate.md", message = "not a valid ref name")
+  void evaluatesTheDeletionOfAnInvalidName() throws IOException {
+    RefCommand deletion =
+        new RefCommand("refs/tags/v1-?", ObjectId.fromString("1".repeat(40)), ObjectId.zeroId());
+
+    assertThat(client.push(deletion, new byte[0]).rejections().toString()).contains("is absent");
   }
 
   private String getRejection(RefCommand command, byte[] packBytes) throws IOException {

@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -135,6 +136,68 @@ class RepeatedWriteTest {
         null,
         () -> admin.put(defaultsPath, leaseDefault),
         defaultsPath);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "late attempt")
+  void refusalStopsEveryOtherAttemptOfItsKey() {
+    String mergePath = fixture.formatPullPath(number, "/merge");
+    Map<String, String> headers = Map.of("Idempotency-Key", fixture.project.name());
+    Map<String, ?> validBodiesByPath =
+        Map.of(
+            fixture.formatReviewPath(number, "/draft/comments"), COMMENT,
+            fixture.formatIssuePath(number, "/comments"), COMMENT,
+            "/api/v3/user/repos", Map.of("name", fixture.project.name()));
+    assertThat(admin.send("PUT", mergePath, Map.of(), headers).status()).isEqualTo(405);
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+
+    assertThat(admin.send("PUT", mergePath, Map.of(), headers).body())
+        .as("late attempt")
+        .contains("new Idempotency-Key");
+    assertThat(admin.get(fixture.formatPullPath(number, "")).path("merged").asBoolean()).isFalse();
+    validBodiesByPath.forEach((path, body) -> {
+      assertThat(admin.send("POST", path, Map.of(), headers).status()).isEqualTo(422);
+      assertThat(admin.send("POST", path, body, headers).body()).contains("new Idempotency-Key");
+      admin.post(path, body);
+    });
+    sendWithKey("PUT", mergePath, Map.of());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "late attempt")
+  void refusalOfAMutationStopsItsOtherAttempts() {
+    String repositoryId = admin.get(fixture.project.apiPath("")).path("node_id").asText();
+    Map<String, String> headers = Map.of("Idempotency-Key", fixture.project.name());
+    Map<String, String> body =
+        Map.of(
+            "query",
+            """
+            mutation { createPullRequest(input: {repositoryId: "%s", title: "Late",
+              headRefName: "bangalore/late", baseRefName: "main"}) { pullRequest { number } } }
+            """
+                .formatted(repositoryId));
+    assertThat(admin.send("POST", "/api/graphql", body, headers).body()).contains("errors");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/late");
+
+    assertThat(admin.send("POST", "/api/graphql", body, headers).body())
+        .as("late attempt")
+        .contains("new Idempotency-Key");
+    assertThat(admin.post("/api/graphql", body).has("errors")).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "No commit found")
+  void neverRefusesARequestThatTookEffect() {
+    String path = fixture.project.apiPath("/branches/bangalore/topic/rename");
+    Map<String, String> body = Map.of("new_name", "bangalore/renamed");
+    sendWithKey("POST", path, body);
+    fixture.push(fixture.replica, ":bangalore/renamed");
+
+    assertThat(sendWithKey("POST", path, body).json().at("/commit/sha").asText())
+        .isEqualTo(fixture.git.resolveRevision("HEAD"));
+    // The handler rejects this body before it looks for an earlier result.
+    assertThat(admin.send("POST", path, Map.of(), Map.of("Idempotency-Key", "key")).status())
+        .isEqualTo(504);
   }
 
   /** Checks that a repeat does not undo {@code laterWrite}, which {@code statePath} shows. */

@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,5 +153,27 @@ class ReviewPushTest {
     git.run("switch", "main");
     git.run("review", "--download", Integer.toString(number));
     assertThat(git.resolveRevision("HEAD")).isEqualTo(amended);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-option-refuses-part-of-push.md", message = "refs after")
+  void invalidReviewOptionRefusesEveryRefOfThePush() {
+    fixture.push(fixture.replica, "main:bangalore/old");
+    fixture.git.commitFile("a.txt", "a\n", "Change\n\nChange-Id: I1");
+    var expectedRefs = fixture.git.listRemoteRefs("origin");
+
+    for (String arguments :
+        List.of(
+            "-o review.creat main:bangalore/new :bangalore/old",
+            "-o review.creat :bangalore/old",
+            "-o private HEAD:refs/for/main main:bangalore/new",
+            "HEAD:refs/for/main%private main:bangalore/new",
+            "HEAD:refs/for/absent%private main:bangalore/new")) {
+      assertThat(fixture.tryPush(fixture.replica, arguments.split(" ")).stderr())
+          .contains("rejected");
+      assertThat(fixture.git.listRemoteRefs("origin"))
+          .as("refs after %s", arguments)
+          .isEqualTo(expectedRefs);
+    }
   }
 }

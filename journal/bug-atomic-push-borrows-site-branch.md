@@ -1,0 +1,1 @@
+# Open: atomic push borrows site branch

@@ -1,0 +1,1 @@
+# Open: option refuses part of push

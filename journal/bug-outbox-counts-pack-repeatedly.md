@@ -1,0 +1,1 @@
+# Open: outbox counts pack repeatedly

@@ -1,0 +1,1 @@
+# Open: relayed push times out

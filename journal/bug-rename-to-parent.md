@@ -1,0 +1,1 @@
+# Open: rename to parent

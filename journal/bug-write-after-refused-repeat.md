@@ -1,0 +1,1 @@
+# Open: write after refused repeat
