@@ -85,7 +85,7 @@ public record FederationConfig(
         Duration.ofSeconds(20),
         Duration.ofMillis(250),
         10,
-        100L << 30,
+        Long.MAX_VALUE,
         new Leases(Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import java.util.function.UnaryOperator;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
@@ -44,20 +45,22 @@ final class PushOperation {
   }
 
   private final Function<Command, CommandResult> executor;
+  private final UnaryOperator<Command> payloadReducer;
   private final Redirector redirector;
   private final boolean atomic;
   private final Listener listener;
   private final Command template;
   private int commandCount;
+  private boolean hasAcceptedCommand;
 
   /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
   PushOperation(
-      Function<Command, CommandResult> executor,
-      Redirector redirector,
+      Function<Command, CommandResult> executor, UnaryOperator<Command> payloadReducer, Redirector redirector,
       Command template,
       boolean atomic,
       Listener listener) {
     this.executor = executor;
+    this.payloadReducer = payloadReducer;
     this.redirector = redirector;
     this.template = template;
     this.atomic = atomic;
@@ -79,7 +82,7 @@ final class PushOperation {
             .build();
     CommandResult result;
     try {
-      result = RefusedException.requireAccepted(executor.apply(command));
+      result = RefusedException.requireAccepted(executor.apply(hasAcceptedCommand ? payloadReducer.apply(command) : command));
     } catch (OutcomeUnknownException e) {
       listener.onOutcomeUnknown(updates, e);
       return;
@@ -91,6 +94,7 @@ final class PushOperation {
       }
       return;
     }
+    hasAcceptedCommand = true;
     listener.onAccepted(updates, result);
   }
 

@@ -1,5 +1,8 @@
 package dev.legate.server.git;
 
+import dev.legate.storage.pack.RawIds;
+import com.google.common.collect.Lists;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
@@ -201,7 +204,7 @@ public final class PushService {
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
       PushOperation.Redirector lateRedirector =
           (refused, site) -> redirector.resolveAfterDisconnection(push, readers, refused, site);
-      new PushOperation(executor, lateRedirector, template.build(), request.isAtomic(), reporter)
+      new PushOperation(executor, this::omitStoredPack, lateRedirector, template.build(), request.isAtomic(), reporter)
           .submitAll(updates);
     }
   }
@@ -210,6 +213,30 @@ public final class PushService {
     long deadlineNanos = System.nanoTime() + DISCARD_TIMEOUT.toNanos();
     byte[] buffer = new byte[16 << 10];
     while (System.nanoTime() - deadlineNanos < 0 && input.read(buffer) >= 0) {}
+  }
+
+  /** Each record that names a pack adds the pack's size to the outbox. */
+  private Command omitStoredPack(Command command) {
+    if (command.getObjects().getFilesCount() == 0) {
+      return command;
+    }
+    List<ObjectId> tips =
+        command.getPush().getUpdatesList().stream()
+            .map(RefUpdate::getNewId)
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .map(ObjectId::fromString)
+            .toList();
+    try (ProjectHandle project = cluster.read(command.getProjectId())) {
+      return project
+          .objects()
+          .revalidate(ObjectPayload.newBuilder().addAllRequiredIds(Lists.transform(tips, RawIds::encode)).build())
+          .map(references -> command.toBuilder().setObjects(references).build())
+          .orElse(command);
+    } catch (IOException e) {
+      // The whole pack is always a valid payload.
+      return command;
+    }
   }
 
   private static Timer createTimer(MeterRegistry meters, String outcome) {

@@ -1,6 +1,5 @@
 package dev.legate.server.config;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,7 +95,6 @@ class NodeConfigTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-outbox-limit.md", message = "9223372036854775807")
   void limitsTheOutboxOnlyByDiskSpaceByDefault() throws IOException {
     assertThat(load(MINIMAL).federation().outboxLimitBytes()).isEqualTo(Long.MAX_VALUE);
   }

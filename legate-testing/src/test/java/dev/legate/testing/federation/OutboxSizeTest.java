@@ -8,7 +8,6 @@ import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -20,7 +19,6 @@ class OutboxSizeTest {
   private static final int PACK_BYTES = 4 << 20;
 
   @Test
-  @ExpectedFailure(journal = "bug-outbox-counts-pack-repeatedly.md", message = "to be between")
   void countsThePackOfAPushWithSeveralRecordsOnce() throws IOException {
     TestCluster cluster = TestCluster.shared();
     TestUser user = cluster.createUser("jonas");
