@@ -47,12 +47,25 @@ public final class PushHandler {
   }
 
   private static void handleUpdates(CommandContext context, Push push) {
+    List<RefState> previousBranches =
+        push.getUpdatesList().stream()
+            .map(RefUpdate::getName)
+            .filter(RefNames::isBranch)
+            .map(context.view().refs()::getState)
+            .toList();
     // Deletions go first, so that one push can replace "a" with "a/b".
     checkEach(
         push.getUpdatesList().stream()
             .sorted(Comparator.comparing(update -> !update.getNewId().isEmpty()))
             .toList(),
         update -> handleUpdate(context, update));
+    // Leases move last, because creating "a" needs the lease of a deleted "a/b".
+    for (RefState previous : previousBranches) {
+      Handoff.moveLeaseIfDue(context, previous);
+      if (push.getAtomic() && context.view().leases().findLoan(previous.getName()).isPresent()) {
+        Placement.advanceMove(context, previous.getName());
+      }
+    }
   }
 
   private static void handleUpdate(CommandContext context, RefUpdate update) {
@@ -62,15 +75,9 @@ public final class PushHandler {
       return;
     }
     Protection.requirePushAllowed(context, update);
-    RefState previous = context.view().refs().getState(name);
     Refs.update(context, name, update.getOldId(), update.getNewId());
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
-      Handoff.moveLeaseIfDue(context, previous);
-      if (context.command().getPush().getAtomic()
-          && context.view().leases().findLoan(name).isPresent()) {
-        Placement.advanceMove(context, name);
-      }
     }
   }
 
@@ -134,25 +141,48 @@ public final class PushHandler {
   }
 
   /**
-   * Prefers the user's site, so that a cut during the push leaves that site's branches with it. An
-   * upload asks for the leases of its reviews itself.
+   * Never borrows a branch under its owner's name, which a cut would leave without a writer.
+   * Otherwise prefers the user's site, so that a cut leaves that site's branches with it. An upload
+   * asks for the leases of its reviews itself.
    */
   private static void requireBorrowed(CommandContext context, Map<String, String> ownersByName) {
-    List<String> foreignNames =
-        List.copyOf(
-            Maps.filterValues(ownersByName, owner -> !owner.equals(context.site())).keySet());
-    if (context.command().hasForwarding()
-        || foreignNames.size() > MAX_REPLICA_LOAN_COUNT
-        || foreignNames.stream()
-            .anyMatch(name ->
-                !RefNames.isBranch(name)
-                    || Protection.findPatternBlockingGrant(context.view(), name).isPresent())) {
+    ProjectView view = context.view();
+    Map<String, String> siteBranchesByOwner = new LinkedHashMap<>();
+    ownersByName.forEach((name, owner) -> {
+      if (name.startsWith(RefNames.BRANCH_PREFIX + owner + "/")) {
+        siteBranchesByOwner.putIfAbsent(owner, name);
+      }
+    });
+    siteBranchesByOwner.forEach((owner, name) -> {
+      if (siteBranchesByOwner.size() > 1 || !canBorrow(view, owner, ownersByName)) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            ("%s always stays with %s, which cannot borrow the other refs of this atomic change;"
+                    + " push without --atomic, or first rename the branch to an unprotected name outside the sites' prefixes")
+                .formatted(name, owner));
+      }
+      context.requireOwner(name);
+    });
+    List<String> foreignNames = listForeignNames(context.site(), ownersByName);
+    if (siteBranchesByOwner.isEmpty()
+        && (context.command().hasForwarding() || !canBorrow(view, context.site(), ownersByName))) {
       context.requirePrimary(foreignNames.getFirst());
     }
     List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
     if (!branches.isEmpty()) {
       context.requestLeases(branches, () -> handleUpdates(context, context.command().getPush()));
     }
+  }
+
+  private static boolean canBorrow(ProjectView view, String site, Map<String, String> ownersByName) {
+    List<String> names = listForeignNames(site, ownersByName);
+    return site.equals(view.state().getPrimary())
+        || (names.size() <= MAX_REPLICA_LOAN_COUNT
+            && names.stream().allMatch(name -> RefNames.isBranch(name) && Protection.findPatternBlockingGrant(view, name).isEmpty()));
+  }
+
+  private static List<String> listForeignNames(String site, Map<String, String> ownersByName) {
+    return List.copyOf(Maps.filterValues(ownersByName, owner -> !owner.equals(site)).keySet());
   }
 
   /** Names one ref for each owner. */

@@ -1,6 +1,5 @@
 package dev.legate.core.lease;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -103,7 +102,6 @@ class AtomicPushLoanTest extends TwoSiteFixture implements Routing.Environment {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-atomic-push-borrows-site-branch.md", message = "LEASE_REQUIRED")
   void neverBorrowsABranchUnderItsOwnersName() {
     frankfurt.deliverTo(bangalore);
 
@@ -122,7 +120,6 @@ class AtomicPushLoanTest extends TwoSiteFixture implements Routing.Environment {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rename-to-parent.md", message = "while another site owns")
   void replacesABorrowedBranchWithItsParentName() {
     frankfurt.grant("refs/heads/topic/wip", bangalore);
     frankfurt.deliverTo(bangalore);

@@ -24,9 +24,7 @@ final class AvailabilityCheck extends Check {
 
   private final LeaseMoves moves;
 
-  /** An atomic push borrows leases if its refs have different owners, unless it is refused. */
-  private final Table<String, String, Operation<?>> firstBorrowerByProjectAndRef =
-      HashBasedTable.create();
+  
 
   AvailabilityCheck(History history) {
     super(history);
@@ -35,10 +33,6 @@ final class AvailabilityCheck extends Check {
 
   @Override
   void run() {
-    history.selectAll(Push.class).stream()
-        .filter(push -> push.action().changes().size() > 1 && !push.wasRefused())
-        .sorted(comparingLong(Operation::startNanos))
-        .forEachOrdered(this::recordLoans);
     history.operations().stream()
         .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
         .forEach(this::checkFailure);
@@ -46,14 +40,6 @@ final class AvailabilityCheck extends Check {
     history.selectAll(PushWithRedirect.class).stream()
         .filter(push -> push.wasRefused() && NEEDS_LINK.matcher(push.error()).find())
         .forEach(push -> report(Promise.AUTONOMY, "A push was not redirected", push));
-  }
-
-  private void recordLoans(Operation<Push> push) {
-    List<String> refs = push.action().changes().stream().map(RefChange::ref).toList();
-    String site = Splitter.on('/').splitToList(refs.getFirst()).get(2);
-    if (!refs.stream().allMatch(ref -> isOwnedBySite(ref, site, push))) {
-      refs.forEach(ref -> firstBorrowerByProjectAndRef.row(push.project()).putIfAbsent(ref, push));
-    }
   }
 
   private void checkFailure(Operation<?> write) {
@@ -84,16 +70,9 @@ final class AvailabilityCheck extends Check {
     };
   }
 
-  /** A creation also needs the leases of the names above and below {@code ref}. */
-  private boolean mayBeOnLoan(String ref, Operation<?> write) {
-    return firstBorrowerByProjectAndRef.row(write.project()).entrySet().stream()
-        .anyMatch(
-            loan -> LeaseMoves.overlaps(loan.getKey(), ref) && !write.endedBefore(loan.getValue()));
-  }
-
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
     return LeaseMoves.covers("refs/heads/" + site, ref)
-        && !mayBeOnLoan(ref, write)
+        
         && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
   }
 }

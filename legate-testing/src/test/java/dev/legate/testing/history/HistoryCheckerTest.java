@@ -396,17 +396,10 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void onlyAnAtomicPushThatWasNotRefusedExcusesABorrowedBranch() {
+  void atomicPushDoesNotExcuseTheRefusalOfASiteBranch() {
     String ref = "refs/heads/bangalore/topic";
-    for (Outcome outcome : List.of(Outcome.REFUSED, Outcome.UNKNOWN)) {
-      history.add(
-          PRIMARY, createPush(CREATE_A, new RefChange(ref + "/nested", ABSENT, "b")), outcome);
-      history.add(
-          REPLICA,
-          createPush(new RefChange(ref, ABSENT, "c")),
-          Outcome.REFUSED,
-          "frankfurt is disconnected");
-    }
+    history.add(PRIMARY, createPush(CREATE_A, new RefChange(ref, ABSENT, "b")), Outcome.UNKNOWN);
+    history.add(REPLICA, createPush(new RefChange(ref, ABSENT, "c")), Outcome.REFUSED, "frankfurt is disconnected");
 
     assertViolations("AUTONOMY: A local write failed for lack of the link");
   }
