@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefUpdate;
@@ -32,6 +33,7 @@ final class UpdateChecker {
 
   /** Returns the updates that pass, and rejects the others in the push's report. */
   List<RefUpdate> checkAll(ObjectReader reader) throws IOException {
+    uploads.checkOptions(push.access(), view, Lists.transform(push.request().commands(), RefCommand::name), push.request().options());
     List<RefUpdate> updates = new ArrayList<>();
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
@@ -63,7 +65,7 @@ final class UpdateChecker {
   private static RefUpdate.Builder checkObjects(RevWalk walk, RefCommand command)
       throws IOException {
     String name = command.name();
-    if (!RefFormat.isValidName(name)) {
+    if (!command.isDeletion() && !RefFormat.isValidName(name)) {
       throw new RefusedException(Code.INVALID, "not a valid ref name; see git-check-ref-format(1)");
     }
     RefUpdate.Builder update = RefUpdate.newBuilder().setName(name);

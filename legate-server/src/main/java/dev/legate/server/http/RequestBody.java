@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -87,8 +88,8 @@ final class RequestBody {
   /** Binds the body to {@code type}. An empty body is read as an empty object. */
   <T> T parseJson(Class<T> type) {
     try {
-      T value =
-          content.isEmpty()
+      requireEncodableText();
+      T value = content.isEmpty()
               ? Json.MAPPER.readValue("{}", type)
               : Json.MAPPER.readValue(content.newInput(), type);
       if (value == null) {
@@ -97,6 +98,8 @@ final class RequestBody {
       return value;
     } catch (JsonMappingException e) {
       throw describeBindingFailure(e);
+    } catch (StreamConstraintsException e) {
+      throw HttpError.badRequest("The request body exceeds a limit: " + e.getOriginalMessage());
     } catch (JsonProcessingException e) {
       throw HttpError.badRequest("The request body is not valid JSON: " + e.getOriginalMessage());
     } catch (IOException e) {
@@ -104,12 +107,22 @@ final class RequestBody {
     }
   }
 
+  /** UTF-8 would store an unpaired surrogate as "?", after every check of the text has passed. */
+  private void requireEncodableText() throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(content.newInput())) {
+      while (parser.nextToken() != null) {
+        if (parser.getText().codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
+          throw HttpError.invalid("The text at %s has an unpaired UTF-16 surrogate".formatted(parser.getParsingContext().pathAsPointer()));
+        }
+      }
+    }
+  }
+
   private static RuntimeException describeBindingFailure(JsonMappingException exception) {
     return switch (exception.getCause()) {
       case HttpError error -> error;
       case RefusedException refused -> refused;
-      case StreamConstraintsException limit ->
-          HttpError.badRequest("The request body exceeds a limit: " + limit.getOriginalMessage());
+      
       case null, default -> {
         String field = Json.formatPath(exception);
         yield field.isEmpty()

@@ -41,7 +41,8 @@ final class RefWriter {
       ProjectAccess access, String requestId, RefUpdate.Builder update, ObjectPayload objects) {
     access.require(Permission.WRITE);
     String name = update.getName();
-    if (!RefFormat.isValidName(name) || RefNames.isUpload(name)) {
+    // An earlier release could store an invalid name, which must remain deletable.
+    if ((!update.getNewId().isEmpty() && !RefFormat.isValidName(name)) || RefNames.isUpload(name)) {
       throw HttpError.invalid("Not a valid ref name: " + name);
     }
     requireAccepted(

@@ -70,6 +70,20 @@ public final class ReviewUploads {
         .filter(built -> !built.equals(ReviewUpload.getDefaultInstance()));
   }
 
+  /** Refuses an invalid option, which the user may have meant to govern any ref of the push. */
+  public void checkOptions(ProjectAccess access, ProjectView view, List<String> refNames, List<String> pushOptions) {
+    UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
+    List<String> destinations = refNames.stream().filter(RefNames::isUpload).map(ReviewUploads::toDestination).toList();
+    options.parsePushOptions(pushOptions, /* prefixRequired= */ destinations.isEmpty());
+    for (String destination : destinations) {
+      int targetLength = findTarget(view, destination).map(target -> target.getName().length()).orElse(0);
+      int separatorIndex = destination.indexOf('%', targetLength);
+      if (separatorIndex >= 0) {
+        options.parseRefSuffix(destination.substring(separatorIndex + 1));
+      }
+    }
+  }
+
   /** Returns one line of push output for each review, which ends in the review's URL. */
   public static List<String> describeResults(List<ReviewResult> results, String projectUrl) {
     Stream<String> lines =
@@ -97,10 +111,8 @@ public final class ReviewUploads {
       UploadOptions options,
       List<String> pushOptions)
       throws IOException {
-    String destination =
-        RefNames.BRANCH_PREFIX
-            + RefNames.shortenBranch(refName.substring(RefNames.UPLOAD_PREFIX.length()));
-    RefState target = findTarget(view, destination);
+    String destination = toDestination(refName);
+    RefState target = findTarget(view, destination).orElseThrow(() -> refuseAbsentTarget(destination));
     List<String> parts =
         Splitter.on('%').limit(2).splitToList(destination.substring(target.getName().length()));
     if (!parts.getFirst().isEmpty()) {
@@ -127,17 +139,22 @@ public final class ReviewUploads {
         .build();
   }
 
+  private static String toDestination(String uploadName) {
+    return RefNames.BRANCH_PREFIX + RefNames.shortenBranch(uploadName.substring(RefNames.UPLOAD_PREFIX.length()));
+  }
+
   /** Returns the longest branch in {@code BRANCH[/TOPIC][%OPTIONS]}. Its name may have / and %. */
-  private static RefState findTarget(ProjectView view, String destination) {
+  private static Optional<RefState> findTarget(ProjectView view, String destination) {
     for (int end = destination.length(); end > RefNames.BRANCH_PREFIX.length(); end--) {
       if (end == destination.length() || SUFFIX_SEPARATORS.matches(destination.charAt(end))) {
         Optional<RefState> branch = view.refs().find(destination.substring(0, end));
         if (branch.isPresent()) {
-          return branch.get();
-        }
-      }
-    }
-    throw new RefusedException(
+          return branch; } } }
+    return Optional.empty();
+  }
+
+  private static RefusedException refuseAbsentTarget(String destination) {
+    return new RefusedException(
         Code.INVALID,
         "the target branch %s does not exist"
             .formatted(RefNames.shortenBranch(destination).replaceFirst("%[^%]+$", "")));

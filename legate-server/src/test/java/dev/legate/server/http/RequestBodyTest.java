@@ -1,6 +1,5 @@
 package dev.legate.server.http;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +48,6 @@ class RequestBodyTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unpaired-surrogate.md", message = "raise a throwable")
   void refusesTextThatUtf8CannotEncode() throws IOException {
     for (String json :
         List.of(

@@ -1,6 +1,5 @@
 package dev.legate.testing.git;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -112,7 +111,6 @@ class RawPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unpaired-surrogate.md", message = "not a valid ref name")
   void evaluatesTheDeletionOfAnInvalidName() throws IOException {
     RefCommand deletion =
         new RefCommand("refs/tags/v1-?", ObjectId.fromString("1".repeat(40)), ObjectId.zeroId());

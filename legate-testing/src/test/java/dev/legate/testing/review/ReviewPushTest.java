@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,7 +155,6 @@ class ReviewPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-option-refuses-part-of-push.md", message = "refs after")
   void invalidReviewOptionRefusesEveryRefOfThePush() {
     fixture.push(fixture.replica, "main:bangalore/old");
     fixture.git.commitFile("a.txt", "a\n", "Change\n\nChange-Id: I1");
