@@ -174,11 +174,15 @@ public final class PushHandler {
     }
   }
 
-  private static boolean canBorrow(ProjectView view, String site, Map<String, String> ownersByName) {
+  private static boolean canBorrow(
+      ProjectView view, String site, Map<String, String> ownersByName) {
     List<String> names = listForeignNames(site, ownersByName);
     return site.equals(view.state().getPrimary())
         || (names.size() <= MAX_REPLICA_LOAN_COUNT
-            && names.stream().allMatch(name -> RefNames.isBranch(name) && Protection.findPatternBlockingGrant(view, name).isEmpty()));
+            && names.stream()
+                .allMatch(name ->
+                    RefNames.isBranch(name)
+                        && Protection.findPatternBlockingGrant(view, name).isEmpty()));
   }
 
   private static List<String> listForeignNames(String site, Map<String, String> ownersByName) {

@@ -107,7 +107,9 @@ class AtomicPushLoanTest extends TwoSiteFixture implements Routing.Environment {
 
     for (TestSite site : List.of(frankfurt, bangalore)) {
       for (String other : List.of("main", "frankfurt/x")) {
-        assertThat(site.expectRefusal(buildAtomicPush("bangalore/x", other), Code.CONFLICT).getMessage())
+        assertThat(
+                site.expectRefusal(buildAtomicPush("bangalore/x", other), Code.CONFLICT)
+                    .getMessage())
             .contains("bangalore/x", "--atomic");
       }
     }

@@ -67,7 +67,7 @@ public final class FileTransfer {
     return sendAll(cluster, scheduler, route, files, window, (_, _) -> {});
   }
 
-  static CompletableFuture<Void> sendAll(
+  public static CompletableFuture<Void> sendAll(
       SiteLog cluster,
       Scheduler scheduler,
       Route route,

@@ -43,6 +43,7 @@ final class OutgoingCall {
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
+  private final RelayProgress relayProgress;
   private final String callee;
   private final long projectId;
   private final LogState log;
@@ -52,6 +53,7 @@ final class OutgoingCall {
   private volatile Deadline progressDeadline;
   private long missingRecordCount = Long.MAX_VALUE;
   private long mostSentFileBytes;
+  private long mostRelayedBytes;
   private int earlyRecordCount;
   private CallRequest request;
 
@@ -64,6 +66,7 @@ final class OutgoingCall {
       SiteTransport transport,
       CallOrdering ordering,
       ProjectWatcher watcher,
+      RelayProgress relayProgress,
       long projectId,
       CallRequest request,
       LogState log) {
@@ -78,6 +81,7 @@ final class OutgoingCall {
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
+    this.relayProgress = relayProgress;
     this.callee = request.getCallee();
     this.projectId = projectId;
     this.log = log;
@@ -181,12 +185,27 @@ final class OutgoingCall {
       possiblyExecuted = true;
       return route.send(SiteCalls.CALL, request);
     } catch (RpcException e) {
+      awaitRelay(route, files);
       throw backOff(possiblyExecuted && e.isPossiblyDelivered());
     } catch (OutcomeUnknownException e) {
+      awaitRelay(route, files);
       throw backOff(possiblyExecuted);
     } catch (RefusedException e) {
       // One unavailable node says nothing about the other nodes of its site.
       throw e.getCode() == Code.UNAVAILABLE ? backOff(/* possiblyExecuted= */ false) : e;
+    }
+  }
+
+  /** The primary passes files on to another replica within the call, which can outlast its RPC. */
+  private void awaitRelay(Route route, List<StoredFile> files) {
+    if (site.topology().isPrimary() || !progressDeadline.isExpired()) {
+      return;
+    }
+    for (long relayedBytes;
+        (relayedBytes = RelayProgress.readRelayedBytes(route, files)) > mostRelayedBytes; ) {
+      mostRelayedBytes = relayedBytes;
+      recordProgress();
+      Blocking.sleep(config.progressTimeout().dividedBy(4));
     }
   }
 
@@ -211,7 +230,8 @@ final class OutgoingCall {
                 recordProgress();
               }
               return route.link().flowControl().acquireLive(flow, byteCount);
-            }));
+            },
+            (sha256, offset) -> relayProgress.recordStoredBytes(projectId, sha256, offset)));
   }
 
   private void recordProgress() {

@@ -53,6 +53,7 @@ public final class SiteCalls {
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
+  private final RelayProgress relayProgress;
   private final MethodTable methods = new MethodTable();
 
   public SiteCalls(
@@ -70,6 +71,7 @@ public final class SiteCalls {
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
+    this.relayProgress = new RelayProgress(transport);
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
     transport.register(
@@ -129,7 +131,17 @@ public final class SiteCalls {
 
   OutgoingCall openCall(long projectId, CallRequest request, LogState log) {
     return new OutgoingCall(
-        site, cluster, config, scheduler, transport, ordering, watcher, projectId, request, log);
+        site,
+        cluster,
+        config,
+        scheduler,
+        transport,
+        ordering,
+        watcher,
+        relayProgress,
+        projectId,
+        request,
+        log);
   }
 
   private ByteString runOrRelay(long projectId, CallRequest request) {

@@ -30,6 +30,7 @@ public final class GitModule {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
     redirectSettings = new RedirectSettings(catalog);
+    PushRedirector.registerProbe(federation);
     pushes =
         new PushService(
             cluster,

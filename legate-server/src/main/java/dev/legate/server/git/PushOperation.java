@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import java.util.function.UnaryOperator;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -55,7 +55,9 @@ final class PushOperation {
 
   /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
   PushOperation(
-      Function<Command, CommandResult> executor, UnaryOperator<Command> payloadReducer, Redirector redirector,
+      Function<Command, CommandResult> executor,
+      UnaryOperator<Command> payloadReducer,
+      Redirector redirector,
       Command template,
       boolean atomic,
       Listener listener) {
@@ -82,7 +84,9 @@ final class PushOperation {
             .build();
     CommandResult result;
     try {
-      result = RefusedException.requireAccepted(executor.apply(hasAcceptedCommand ? payloadReducer.apply(command) : command));
+      result =
+          RefusedException.requireAccepted(
+              executor.apply(hasAcceptedCommand ? payloadReducer.apply(command) : command));
     } catch (OutcomeUnknownException e) {
       listener.onOutcomeUnknown(updates, e);
       return;

@@ -2,6 +2,7 @@ package dev.legate.server.git;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.protobuf.Empty;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
@@ -15,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +31,19 @@ import org.eclipse.jgit.lib.ObjectReader;
 record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings settings) {
   private static final String OPTION = "redirect";
   private static final String DISMISS_OPTION = "redirect.dismiss";
+
+  private static final SiteMethod<Empty, Empty> PROBE =
+      new SiteMethod<>("redirect.probe", Empty.parser(), Empty.parser());
+
+  /** A site that recovers from a restore is connected, but evaluates no push. */
+  static void registerProbe(Federation federation) {
+    federation.register(
+        PROBE,
+        (_, _, request) -> {
+          federation.requireReadable();
+          return request;
+        });
+  }
 
   /** Returns the updates under their actual names, and rejects the others in the push's report. */
   List<RefUpdate> resolveNames(
@@ -170,7 +185,7 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
   /** A round trip, because the link's state misses the first seconds of a cut. */
   private boolean probeSite(String site, long projectId, String refName) {
     try {
-      federation.synchronize(site, projectId, refName);
+      federation.call(site, projectId, PROBE, Empty.getDefaultInstance(), refName);
       return true;
     } catch (RefusedException | OutcomeUnknownException e) {
       return false;

@@ -1,8 +1,5 @@
 package dev.legate.server.git;
 
-import dev.legate.storage.pack.RawIds;
-import com.google.common.collect.Lists;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
@@ -204,7 +201,13 @@ public final class PushService {
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
       PushOperation.Redirector lateRedirector =
           (refused, site) -> redirector.resolveAfterDisconnection(push, readers, refused, site);
-      new PushOperation(executor, this::omitStoredPack, lateRedirector, template.build(), request.isAtomic(), reporter)
+      new PushOperation(
+              executor,
+              this::omitStoredPack,
+              lateRedirector,
+              template.build(),
+              request.isAtomic(),
+              reporter)
           .submitAll(updates);
     }
   }
@@ -228,12 +231,8 @@ public final class PushService {
             .map(ObjectId::fromString)
             .toList();
     try (ProjectHandle project = cluster.read(command.getProjectId())) {
-      return project
-          .objects()
-          .revalidate(ObjectPayload.newBuilder().addAllRequiredIds(Lists.transform(tips, RawIds::encode)).build())
-          .map(references -> command.toBuilder().setObjects(references).build())
-          .orElse(command);
-    } catch (IOException e) {
+      return command.toBuilder().setObjects(project.objects().referTo(tips)).build();
+    } catch (IOException | RefusedException e) {
       // The whole pack is always a valid payload.
       return command;
     }

@@ -33,7 +33,11 @@ final class UpdateChecker {
 
   /** Returns the updates that pass, and rejects the others in the push's report. */
   List<RefUpdate> checkAll(ObjectReader reader) throws IOException {
-    uploads.checkOptions(push.access(), view, Lists.transform(push.request().commands(), RefCommand::name), push.request().options());
+    uploads.checkOptions(
+        push.access(),
+        view,
+        Lists.transform(push.request().commands(), RefCommand::name),
+        push.request().options());
     List<RefUpdate> updates = new ArrayList<>();
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);

@@ -89,7 +89,8 @@ final class RequestBody {
   <T> T parseJson(Class<T> type) {
     try {
       requireEncodableText();
-      T value = content.isEmpty()
+      T value =
+          content.isEmpty()
               ? Json.MAPPER.readValue("{}", type)
               : Json.MAPPER.readValue(content.newInput(), type);
       if (value == null) {
@@ -111,8 +112,13 @@ final class RequestBody {
   private void requireEncodableText() throws IOException {
     try (JsonParser parser = Json.MAPPER.createParser(content.newInput())) {
       while (parser.nextToken() != null) {
-        if (parser.getText().codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
-          throw HttpError.invalid("The text at %s has an unpaired UTF-16 surrogate".formatted(parser.getParsingContext().pathAsPointer()));
+        if (parser
+            .getText()
+            .codePoints()
+            .anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
+          throw HttpError.invalid(
+              "The text at %s has an unpaired UTF-16 surrogate"
+                  .formatted(parser.getParsingContext().pathAsPointer()));
         }
       }
     }
@@ -122,7 +128,7 @@ final class RequestBody {
     return switch (exception.getCause()) {
       case HttpError error -> error;
       case RefusedException refused -> refused;
-      
+
       case null, default -> {
         String field = Json.formatPath(exception);
         yield field.isEmpty()

@@ -71,12 +71,15 @@ public final class ReviewUploads {
   }
 
   /** Refuses an invalid option, which the user may have meant to govern any ref of the push. */
-  public void checkOptions(ProjectAccess access, ProjectView view, List<String> refNames, List<String> pushOptions) {
+  public void checkOptions(
+      ProjectAccess access, ProjectView view, List<String> refNames, List<String> pushOptions) {
     UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
-    List<String> destinations = refNames.stream().filter(RefNames::isUpload).map(ReviewUploads::toDestination).toList();
+    List<String> destinations =
+        refNames.stream().filter(RefNames::isUpload).map(ReviewUploads::toDestination).toList();
     options.parsePushOptions(pushOptions, /* prefixRequired= */ destinations.isEmpty());
     for (String destination : destinations) {
-      int targetLength = findTarget(view, destination).map(target -> target.getName().length()).orElse(0);
+      int targetLength =
+          findTarget(view, destination).map(target -> target.getName().length()).orElse(0);
       int separatorIndex = destination.indexOf('%', targetLength);
       if (separatorIndex >= 0) {
         options.parseRefSuffix(destination.substring(separatorIndex + 1));
@@ -112,7 +115,8 @@ public final class ReviewUploads {
       List<String> pushOptions)
       throws IOException {
     String destination = toDestination(refName);
-    RefState target = findTarget(view, destination).orElseThrow(() -> refuseAbsentTarget(destination));
+    RefState target =
+        findTarget(view, destination).orElseThrow(() -> refuseAbsentTarget(destination));
     List<String> parts =
         Splitter.on('%').limit(2).splitToList(destination.substring(target.getName().length()));
     if (!parts.getFirst().isEmpty()) {
@@ -140,7 +144,8 @@ public final class ReviewUploads {
   }
 
   private static String toDestination(String uploadName) {
-    return RefNames.BRANCH_PREFIX + RefNames.shortenBranch(uploadName.substring(RefNames.UPLOAD_PREFIX.length()));
+    return RefNames.BRANCH_PREFIX
+        + RefNames.shortenBranch(uploadName.substring(RefNames.UPLOAD_PREFIX.length()));
   }
 
   /** Returns the longest branch in {@code BRANCH[/TOPIC][%OPTIONS]}. Its name may have / and %. */
@@ -149,7 +154,10 @@ public final class ReviewUploads {
       if (end == destination.length() || SUFFIX_SEPARATORS.matches(destination.charAt(end))) {
         Optional<RefState> branch = view.refs().find(destination.substring(0, end));
         if (branch.isPresent()) {
-          return branch; } } }
+          return branch;
+        }
+      }
+    }
     return Optional.empty();
   }
 

@@ -1,10 +1,5 @@
 package dev.legate.testing.history;
 
-import static java.util.Comparator.comparingLong;
-
-import com.google.common.base.Splitter;
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
@@ -12,7 +7,6 @@ import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
-import java.util.List;
 import java.util.regex.Pattern;
 
 /** A write that its site owns needs neither the link nor any one node of three. */
@@ -23,8 +17,6 @@ final class AvailabilityCheck extends Check {
           "majority|available|overloaded|catching up|does not hold|timed out|try again shortly|cannot store|nearly full");
 
   private final LeaseMoves moves;
-
-  
 
   AvailabilityCheck(History history) {
     super(history);
@@ -72,7 +64,6 @@ final class AvailabilityCheck extends Check {
 
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
     return LeaseMoves.covers("refs/heads/" + site, ref)
-        
         && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
   }
 }

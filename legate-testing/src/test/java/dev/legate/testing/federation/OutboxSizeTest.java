@@ -30,20 +30,30 @@ class OutboxSizeTest {
     ObjectId smallId = SyntheticCommit.createRoot(pack, "data", new byte[1], "Small").id();
     List<RefCommand> commands =
         IntStream.range(0, 2500)
-            .mapToObj(index -> RefCommand.create("refs/tags/v" + index, index < 1000 ? smallId : largeId))
+            .mapToObj(
+                index -> RefCommand.create("refs/tags/v" + index, index < 1000 ? smallId : largeId))
             .toList();
     cluster.awaitConvergence();
     cluster.cutLink();
 
-    cluster.primary().smartHttp(user, project)
+    cluster
+        .primary()
+        .smartHttp(user, project)
         .push(commands, /* isAtomic= */ false, pack.build(), List.of())
         .requireAcknowledged();
 
-    assertThat(cluster.primary().api(user).get(project.legateApiPath("/outbox")).findPath("pendingBytes").asInt())
+    assertThat(
+            cluster
+                .primary()
+                .api(user)
+                .get(project.legateApiPath("/outbox"))
+                .findPath("pendingBytes")
+                .asInt())
         .isBetween(PACK_BYTES, 2 * PACK_BYTES - 1);
     cluster.healLink();
     cluster.awaitConvergence();
-    assertThat(cluster.replica().api(user).get(project.apiPath("/commits/v2499")).path("sha").asText())
+    assertThat(
+            cluster.replica().api(user).get(project.apiPath("/commits/v2499")).path("sha").asText())
         .isEqualTo(largeId.name());
   }
 }

@@ -10,7 +10,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,6 @@ class TwoReplicaPushTest {
   private final TestProject project = cluster.createProjectWithMain(user);
 
   @Test
-  @ExpectedFailure(journal = "bug-relayed-push-times-out.md", message = "no progress")
   void relayedPushOutlastsTheProgressTimeoutWhileItsPackAdvances() {
     TrackedBranch branch = new TrackedBranch(user, project, "austin/data");
     cluster.awaitConvergence();
@@ -47,12 +45,14 @@ class TwoReplicaPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-redirect-during-recovery.md", message = "restored from a backup")
   void redirectsWhileTheOwnerRecovers(@TempDir Path directory) {
     cluster.awaitConvergence();
     StockGit git = StockGit.clone(directory.resolve("work"), bangalore.remoteUrl(user, project));
     Path backup = directory.resolve("backup.zip");
-    cluster.primary().runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+    cluster
+        .primary()
+        .runCli(cluster.admin(), "backup", "create", backup.toString())
+        .requireSuccess();
     // The recovery cannot end without this peer.
     cluster.killSite(austin);
     cluster.restoreSite(cluster.primary(), backup);

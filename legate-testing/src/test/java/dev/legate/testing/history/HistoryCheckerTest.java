@@ -399,7 +399,11 @@ class HistoryCheckerTest {
   void atomicPushDoesNotExcuseTheRefusalOfASiteBranch() {
     String ref = "refs/heads/bangalore/topic";
     history.add(PRIMARY, createPush(CREATE_A, new RefChange(ref, ABSENT, "b")), Outcome.UNKNOWN);
-    history.add(REPLICA, createPush(new RefChange(ref, ABSENT, "c")), Outcome.REFUSED, "frankfurt is disconnected");
+    history.add(
+        REPLICA,
+        createPush(new RefChange(ref, ABSENT, "c")),
+        Outcome.REFUSED,
+        "frankfurt is disconnected");
 
     assertViolations("AUTONOMY: A local write failed for lack of the link");
   }

@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,10 +44,16 @@ class ConnectedOwnershipTest {
   void atomicPushRunsAtTheOwnerOfItsSiteBranch() {
     pinPrefix("core", fixture.primary);
 
-    ProcessResult result = fixture.tryPush(fixture.primary, "--atomic", "main:bangalore/a", "main:core/b");
+    ProcessResult result =
+        fixture.tryPush(fixture.primary, "--atomic", "main:bangalore/a", "main:core/b");
 
     assertThat(result.requireSuccess().stderr()).contains("forwarded");
-    assertThat(fixture.primary.api(fixture.asha).get(fixture.project.apiPath("/branches")).findValuesAsText("site"))
+    assertThat(
+            fixture
+                .primary
+                .api(fixture.asha)
+                .get(fixture.project.apiPath("/branches"))
+                .findValuesAsText("site"))
         .containsExactly("bangalore", "frankfurt", "frankfurt");
   }
 
@@ -56,10 +62,7 @@ class ConnectedOwnershipTest {
     pinPrefix("core", fixture.primary);
     ProcessResult result =
         fixture.tryPush(
-            fixture.replica,
-            "--atomic",
-            "main:bangalore/a",
-            "main:core/b", "main:core/c");
+            fixture.replica, "--atomic", "main:bangalore/a", "main:core/b", "main:core/c");
 
     assertThat(result.requireSuccess().stderr()).doesNotContain("forwarded");
     assertThat(
@@ -74,8 +77,8 @@ class ConnectedOwnershipTest {
   @Test
   void invalidAtomicPushBorrowsNothing() {
     pinPrefix("team", fixture.replica);
-pinPrefix("core", fixture.primary);
-fixture.push(fixture.replica, "main:team/a", "main:core/a");
+    pinPrefix("core", fixture.primary);
+    fixture.push(fixture.replica, "main:team/a", "main:core/a");
     fixture.cluster.awaitConvergence();
     List<JsonNode> expectedRows = listSiteRows(fixture.primary);
     fixture.git.commitFile("a.txt", "a\n", "Change");
@@ -84,10 +87,7 @@ fixture.push(fixture.replica, "main:team/a", "main:core/a");
       for (String owner : List.of("team", "core")) {
         ProcessResult result =
             fixture.tryPush(
-                site,
-                "--atomic",
-                "main:team/new", "main:core/new",
-                "main:%s/a/b".formatted(owner));
+                site, "--atomic", "main:team/new", "main:core/new", "main:%s/a/b".formatted(owner));
 
         assertThat(result.stderr()).contains("because refs/heads/%s/a exists".formatted(owner));
         assertThat(listSiteRows(site)).hasSize(2).isEqualTo(expectedRows);
@@ -99,7 +99,7 @@ fixture.push(fixture.replica, "main:team/a", "main:core/a");
   void atomicPushThatLosesARaceReturnsItsLeasesBeforeTheRefusal() {
     String oldId = fixture.git.commitFile("a.txt", "a\n", "Change");
     pinPrefix("team", fixture.replica);
-fixture.push(fixture.replica, "main:team/a");
+    fixture.push(fixture.replica, "main:team/a");
     fixture.cluster.awaitConvergence();
     fixture.git.commitFile("a.txt", "b\n", "Win");
     fixture.git.commitFile("a.txt", "c\n", "Lose");
@@ -113,7 +113,9 @@ fixture.push(fixture.replica, "main:team/a");
             "--atomic",
             "--force-with-lease=team/a:" + oldId,
             fixture.primary.remoteUrl(fixture.asha, fixture.project),
-            "main:team/a", "main:team/new", "main:refs/tags/v1");
+            "main:team/a",
+            "main:team/new",
+            "main:refs/tags/v1");
     fixture.cluster.cutLink();
 
     assertThat(result.stderr()).contains("rejected").doesNotContain("outcome unknown");
@@ -133,8 +135,12 @@ fixture.push(fixture.replica, "main:team/a");
   }
 
   private void pinPrefix(String prefix, TestSite site) {
-    fixture.primary.api(fixture.cluster.admin())
-        .post(fixture.project.legateApiPath("/leases/pin"), Map.of("scope", prefix, "site", site.name()));
+    fixture
+        .primary
+        .api(fixture.cluster.admin())
+        .post(
+            fixture.project.legateApiPath("/leases/pin"),
+            Map.of("scope", prefix, "site", site.name()));
     fixture.cluster.awaitConvergence();
   }
 

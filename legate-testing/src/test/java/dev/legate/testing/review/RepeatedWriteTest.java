@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -145,9 +145,12 @@ class RepeatedWriteTest {
     Map<String, String> headers = Map.of("Idempotency-Key", fixture.project.name());
     Map<String, ?> validBodiesByPath =
         Map.of(
-            fixture.formatReviewPath(number, "/draft/comments"), COMMENT,
-            fixture.formatIssuePath(number, "/comments"), COMMENT,
-            "/api/v3/user/repos", Map.of("name", fixture.project.name()));
+            fixture.formatReviewPath(number, "/draft/comments"),
+            COMMENT,
+            fixture.formatIssuePath(number, "/comments"),
+            COMMENT,
+            "/api/v3/user/repos",
+            Map.of("name", fixture.project.name()));
     assertThat(admin.send("PUT", mergePath, Map.of(), headers).status()).isEqualTo(405);
     fixture.approveReview(fixture.replica, fixture.ben, number);
 
