@@ -2,6 +2,7 @@ package dev.legate.cli;
 
 import dev.legate.cli.catalog.ProjectCommand;
 import dev.legate.cli.catalog.UserCommand;
+import dev.legate.cli.client.TerminalText;
 import dev.legate.cli.cluster.BackupCommand;
 import dev.legate.cli.cluster.CertificateCommand;
 import dev.legate.cli.cluster.NodeCommand;
@@ -93,7 +94,7 @@ public final class LegateCommand {
           case IOException e -> e.toString();
           default -> throw exception;
         };
-    command.getErr().println("error: " + message);
+    command.getErr().println(TerminalText.removeControlCharacters("error: " + message));
     return result.commandSpec().exitCodeOnExecutionException();
   }
 }

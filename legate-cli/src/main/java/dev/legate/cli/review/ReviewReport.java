@@ -1,7 +1,7 @@
 package dev.legate.cli.review;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
+import dev.legate.cli.client.TerminalText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -9,10 +9,6 @@ import java.util.stream.Collectors;
 
 /** Formats a review and its conversation for a terminal. */
 final class ReviewReport {
-  /** Users' text must not reach the terminal as escape sequences. */
-  private static final CharMatcher CONTROL_CHARACTERS =
-      CharMatcher.javaIsoControl().and(CharMatcher.noneOf("\n\t"));
-
   private final StringBuilder text = new StringBuilder();
 
   private ReviewReport() {}
@@ -29,7 +25,7 @@ final class ReviewReport {
         .forEach(comment ->
             report.appendSection(formatCommentHeading(comment), comment.path("body").asText()));
     review.path("threads").forEach(report::appendThread);
-    return CONTROL_CHARACTERS.removeFrom(report.text).stripTrailing();
+    return TerminalText.removeControlCharacters(report.text).stripTrailing();
   }
 
   private void appendHeader(JsonNode review) {

@@ -22,6 +22,7 @@ import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Evaluates the commands for users, organizations and credentials. */
@@ -130,10 +131,20 @@ final class AccountHandler {
             : catalog.requireAccount(key.getUserId(), Account.Type.USER).getLogin();
     CatalogNames.checkText("title", key.getTitle());
     requireIssuer(key.getUserId(), key.getIssuerId());
-    catalog
-        .findSshKey(key.getFingerprint())
-        .filter(previous -> mayReplace(previous, key))
-        .ifPresent(previous -> removeCredential(previous.getUserId(), previous.getId()));
+    Optional<SshKey> previous = catalog.findSshKey(key.getFingerprint());
+    if (previous.isPresent() && isRenewal(previous.get(), key)) {
+      // The ID stays, because sessions and issued credentials refer to it.
+      SshKey.Builder renewed =
+          key.toBuilder()
+              .setId(previous.get().getId())
+              .setCreatedAtMillis(previous.get().getCreatedAtMillis());
+      transaction.context().result().getCatalogBuilder().setId(renewed.getId());
+      transaction.put(CatalogChange.newBuilder().setSshKey(renewed));
+      return;
+    }
+    previous
+        .filter(this::belongsToDeletedProject)
+        .ifPresent(unused -> removeCredential(unused.getUserId(), unused.getId()));
     requireAbsent(catalog.findSshKey(key.getFingerprint()), "key " + key.getFingerprint());
     checkCredentialCount(holder, catalog.listSshKeys(key.getUserId()).size(), "SSH keys");
     SshKey.Builder added =
@@ -147,12 +158,13 @@ final class AccountHandler {
     removeCredential(id.getUserId(), catalog.requireSshKey(id.getUserId(), id.getId()).getId());
   }
 
-  /** A later expiry renews one's own key, and a deleted project's key is free for another use. */
-  private boolean mayReplace(SshKey previous, SshKey key) {
-    if (previous.getDeployKey()) {
-      return catalog.requireProject(previous.getUserId()).getLifecycle()
-          == Project.Lifecycle.DELETED;
-    }
+  private boolean belongsToDeletedProject(SshKey key) {
+    return key.getDeployKey()
+        && catalog.requireProject(key.getUserId()).getLifecycle() == Project.Lifecycle.DELETED;
+  }
+
+  /** A later expiry renews one's own key. */
+  private static boolean isRenewal(SshKey previous, SshKey key) {
     return previous.getUserId() == key.getUserId()
         && previous.getExpiresAtMillis() != 0
         && (key.getExpiresAtMillis() == 0

@@ -49,7 +49,7 @@ final class CatalogTables {
   static final Table<Grant> GRANTS_BY_PROJECT = Table.ofMessages(0x51, Grant.parser());
   static final Table<Grant> GRANTS_BY_GRANTEE = Table.ofMessages(0x52, Grant.parser());
 
-  /** Keyed by (user or team ID, catalog version, resource ID). */
+  /** Keyed by (user or team ID, catalog version, resource ID[, ID of the team that was left]). */
   static final Table<Revocation> REVOCATIONS = Table.ofMessages(0x53, Revocation.parser());
 
   /**

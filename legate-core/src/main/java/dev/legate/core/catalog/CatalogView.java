@@ -64,6 +64,12 @@ public final class CatalogView {
     return ids.size() == 1 ? findAccount(ids.getFirst()) : Optional.empty();
   }
 
+  public boolean isEmailUsed(String email) {
+    return tables
+        .findFirst(CatalogTables.USER_IDS_BY_EMAIL, createNameKey(email), ScanOrder.ASCENDING)
+        .isPresent();
+  }
+
   public Optional<Account> findUserByExternalId(String externalId) {
     return tables
         .find(CatalogTables.USER_IDS_BY_EXTERNAL_ID, Key.of(externalId))
@@ -195,6 +201,11 @@ public final class CatalogView {
 
   public Optional<Project> findProject(String ownerLogin, String name) {
     return tables.find(CatalogTables.PROJECTS_BY_NAME, createProjectKey(ownerLogin, name));
+  }
+
+  /** Finds the project that a URL names: by its current name, or else by a former one. */
+  public Optional<Project> findProjectByAnyName(String ownerLogin, String name) {
+    return findProject(ownerLogin, name).or(() -> findProjectByFormerName(ownerLogin, name));
   }
 
   public Optional<Project> findProjectByFormerName(String ownerLogin, String name) {

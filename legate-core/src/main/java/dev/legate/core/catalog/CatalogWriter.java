@@ -127,7 +127,11 @@ final class CatalogWriter {
               .filter(Membership::getAdmin)
               .isPresent();
       if (change.getRemoved() || (wasOwner && !member.getAdmin())) {
-        putRevocation(member.getUserId(), member.getOrganizationId(), "membership_reduced");
+        putRevocation(
+            member.getUserId(),
+            member.getOrganizationId(),
+            "membership_reduced",
+            Revocation.newBuilder().setTeamId(member.getTeamId()).build());
       }
     } else if (change.hasToken() && change.getRemoved()) {
       putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
@@ -140,7 +144,11 @@ final class CatalogWriter {
       Project previous = catalog.findProject(project.getId()).orElse(project);
       // The project is the subject, because the change concerns all of its users.
       if (project.getOwnerId() != previous.getOwnerId()) {
-        putRevocation(project.getId(), project.getId(), "project_transferred");
+        putRevocation(
+            project.getId(),
+            project.getId(),
+            "project_transferred",
+            Revocation.newBuilder().setFormerOwnerId(previous.getOwnerId()).build());
       } else if (project.getVisibilityValue() < previous.getVisibilityValue()) {
         putRevocation(project.getId(), project.getId(), "visibility_reduced");
       }
@@ -148,16 +156,25 @@ final class CatalogWriter {
   }
 
   private void putRevocation(long subjectId, long resourceId, String reason) {
+    putRevocation(subjectId, resourceId, reason, Revocation.getDefaultInstance());
+  }
+
+  private void putRevocation(long subjectId, long resourceId, String reason, Revocation details) {
     long version = context.record().getSequence();
     Revocation revocation =
-        Revocation.newBuilder()
+        (context.record().getFormatVersion() >= 5 ? details.toBuilder() : Revocation.newBuilder())
             .setCatalogVersion(version)
             .setTimeMillis(context.record().getTimeMillis())
             .setResourceId(resourceId)
             .setReason(reason)
             .build();
     Key key = Key.of(subjectId).add(version).add(resourceId);
-    context.tables().put(CatalogTables.REVOCATIONS, key, revocation);
+    context
+        .tables()
+        .put(
+            CatalogTables.REVOCATIONS,
+            revocation.hasTeamId() ? key.add(revocation.getTeamId()) : key,
+            revocation);
   }
 
   private List<Row<?>> listEntityRows(CatalogChange change) {

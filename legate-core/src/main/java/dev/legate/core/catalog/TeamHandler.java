@@ -86,15 +86,14 @@ final class TeamHandler {
     long organizationId = membership.getOrganizationId();
     Optional<Membership> held =
         catalog.findMembership(userId, organizationId, membership.getTeamId());
-    if (held.isEmpty()) {
-      return;
-    }
-    requireRemainingOwner(held.get());
+    // A former member can still have grants, after a deletion with `keep_grants`.
+    held.ifPresent(this::requireRemainingOwner);
     if (membership.getTeamId() != 0
         || (removeTeamMemberships(catalog.streamTeamMemberships(userId, organizationId))
             && (command.getKeepGrants()
                 || removeDirectGrants(membership, command.getFirstProjectId())))) {
-      transaction.remove(CatalogChange.newBuilder().setMembership(held.get()));
+      held.ifPresent(
+          member -> transaction.remove(CatalogChange.newBuilder().setMembership(member)));
     }
   }
 

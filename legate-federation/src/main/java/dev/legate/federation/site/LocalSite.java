@@ -85,6 +85,10 @@ public final class LocalSite {
   }
 
   public boolean isRecovering() {
+    return isRecovering(cluster);
+  }
+
+  public static boolean isRecovering(SiteCluster cluster) {
     return cluster.dataLossMarker().isPresent()
         || (cluster.catalog().local().find(RESTORED_KEY).isPresent()
             && cluster.syncCatalog().local().find(RESTORED_KEY).isPresent());

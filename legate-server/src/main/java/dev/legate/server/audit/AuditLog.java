@@ -74,12 +74,13 @@ public final class AuditLog {
     access.require(Permission.ADMIN);
     try (ProjectHandle handle = cluster.read(access.projectId())) {
       return new PageReader(handle.view(), cluster.syncCatalog(), query)
-          .readPage(query.flaggedOnly() ? Long.MAX_VALUE : access.project().getCreatedAtMillis());
+          .readPage(access.project().getCreatedAtMillis());
     }
   }
 
   private static final class PageReader {
     private final long projectId;
+    private final String primary;
     private final Query query;
     private final LogCursor ownLog;
     private final LogCursor catalogLog;
@@ -93,23 +94,25 @@ public final class AuditLog {
     PageReader(ProjectView project, ProjectView catalog, Query query) {
       CatalogView view = new CatalogView(catalog);
       this.projectId = project.projectId();
+      this.primary = catalog.state().getPrimary();
       this.query = query;
       this.ownLog = new LogCursor(project.log(), query.start().before());
       this.catalogLog = new LogCursor(catalog.log(), query.start().catalogBefore());
       this.ownEntries = new AuditEntries(view, project);
       this.catalogEntries = new AuditEntries(view, catalog);
-      this.revokedWrites = new RevokedWrites(view, projectId);
+      this.revokedWrites = new RevokedWrites(view);
     }
 
     /** Merges the catalog's records since {@code catalogSinceMillis} into the log, by time. */
     Page readPage(long catalogSinceMillis) {
-      while (ownLog.hasNext() || catalogLog.peekTimeMillis() >= catalogSinceMillis) {
+      while (ownLog.hasNext() || catalogLog.hasNextSince(primary, catalogSinceMillis)) {
         if (entries.size() == query.limit()
             || scannedBytes > MAX_SCANNED_BYTES
             || listedBytes > MAX_PAGE_RECORD_BYTES) {
           return new Page(entries, Optional.of(new Start(ownLog.before(), catalogLog.before())));
         }
-        if (catalogLog.peekTimeMillis() >= Math.max(catalogSinceMillis, ownLog.peekTimeMillis())) {
+        if (catalogLog.hasNextSince(primary, catalogSinceMillis)
+            && catalogLog.peekTimeMillis() >= ownLog.peekTimeMillis()) {
           addEntry(catalogLog.next(), this::renderCatalogRecord);
         } else {
           addEntry(ownLog.next(), this::renderOwnRecord);
@@ -134,16 +137,21 @@ public final class AuditLog {
     }
 
     private Optional<ObjectNode> renderOwnRecord(ProjectRecord record) {
+      return renderChanges(ownEntries, record, record.getChangesList());
+    }
+
+    private Optional<ObjectNode> renderChanges(
+        AuditEntries renderer, ProjectRecord record, List<Change> changes) {
       return Optional.of(revokedWrites.listMissedRevocations(record))
           .filter(
               missed -> !query.flaggedOnly() || !AuditEntries.listFlags(record, missed).isEmpty())
-          .map(missed -> ownEntries.renderEntry(record, record.getChangesList(), missed));
+          .map(missed -> renderer.renderEntry(record, changes, missed));
     }
 
     private Optional<ObjectNode> renderCatalogRecord(ProjectRecord record) {
       return Optional.of(record.getChangesList().stream().filter(this::concernsProject).toList())
           .filter(changes -> !changes.isEmpty())
-          .map(changes -> catalogEntries.renderEntry(record, changes, List.of()));
+          .flatMap(changes -> renderChanges(catalogEntries, record, changes));
     }
 
     private boolean concernsProject(Change change) {

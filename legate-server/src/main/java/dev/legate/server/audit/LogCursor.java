@@ -1,5 +1,6 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import java.util.ArrayDeque;
@@ -41,6 +42,19 @@ final class LogCursor {
   /** Returns the time of the next record, or {@link Long#MIN_VALUE} if there is none. */
   long peekTimeMillis() {
     return hasNext() ? buffer.element().record().getTimeMillis() : Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns whether an unread record can follow the one that {@code origin} wrote at {@code
+   * timeMillis}. The log is in order of arrival, so only that origin's logical time decreases
+   * steadily.
+   */
+  boolean hasNextSince(String origin, long timeMillis) {
+    if (timeMillis == Long.MAX_VALUE || !hasNext()) {
+      return false;
+    }
+    ProjectRecord record = buffer.element().record();
+    return !record.getOrigin().equals(origin) || record.getLogicalTime() / 1000 >= timeMillis;
   }
 
   LoggedRecord next() {

@@ -2,6 +2,7 @@ package dev.legate.server.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.LogFollower;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
@@ -73,11 +74,15 @@ final class RevocationChecker {
     federation.requireReadable();
     follower.readChangedProjects(this::checkBatch);
     if (cluster.isLeader(SiteCluster.METADATA_SHARD_ID)) {
+      // The catalog's log has the replicas' settings, such as webhooks.
+      ProjectView catalog = cluster.catalog();
+      checkBatch(new CatalogView(catalog), catalog);
       index.trimExpiredWrites();
     }
   }
 
   /** Returns whether the batch reached the end of the log. */
+  @CanIgnoreReturnValue
   private boolean checkBatch(CatalogView catalog, ProjectView project) {
     long projectId = project.projectId();
     LogState log = project.log().state();
@@ -85,7 +90,7 @@ final class RevocationChecker {
     long start =
         Longs.max(
             storedPosition, log.getTrimmedPosition(), checkedPositions.getOrDefault(projectId, 0L));
-    RevokedWrites revokedWrites = new RevokedWrites(catalog, projectId);
+    RevokedWrites revokedWrites = new RevokedWrites(catalog);
     List<FlaggedWrite> writes = new ArrayList<>();
     AtomicLong position = new AtomicLong(start);
     AtomicInteger revokedCount = new AtomicInteger();
@@ -127,7 +132,10 @@ final class RevocationChecker {
       CatalogView catalog, ProjectRecord record, Revocation missed) {
     logger.warn(
         "Write after revocation: project={}, user={}, site={}, reason={}",
-        CatalogNames.formatFullName(catalog.requireProject(record.getProjectId())),
+        catalog
+            .findProject(RevokedWrites.getResourceId(record))
+            .map(CatalogNames::formatFullName)
+            .orElse("none"),
         record.getActor().getLogin(),
         record.getOrigin(),
         missed.getReason());
@@ -138,7 +146,7 @@ final class RevocationChecker {
     List<Change> changes = record.getChangesList().stream().limit(MAX_CHANGES_PER_WRITE).toList();
     ObjectNode entry = new AuditEntries(catalog, project).renderEntry(record, changes, missed);
     return FlaggedWrite.newBuilder()
-        .setProjectId(project.projectId())
+        .setProjectId(RevokedWrites.getResourceId(record))
         .setActor(record.getActor().getLogin())
         .setEntry(entry.put("truncated", changes.size() < record.getChangesCount()).toString())
         .build();

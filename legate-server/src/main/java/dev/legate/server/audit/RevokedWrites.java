@@ -1,30 +1,46 @@
 package dev.legate.server.audit;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.google.common.collect.Sets;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectPermissions;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
 final class RevokedWrites {
-  private record Authorization(long userId, long catalogVersion) {}
+  private record Authorization(long userId, long resourceId, long catalogVersion) {}
 
   private final CatalogView catalog;
-  private final long projectId;
+
   private final Map<Authorization, List<Revocation>> laterRevocations = new HashMap<>();
 
   /** Creates a checker for one scan of a project's records. It caches what it reads. */
-  RevokedWrites(CatalogView catalog, long projectId) {
+  RevokedWrites(CatalogView catalog) {
     this.catalog = catalog;
-    this.projectId = projectId;
+  }
+
+  /** Returns the project that {@code record} changes or, for a setting, its project or account. */
+  static long getResourceId(ProjectRecord record) {
+    return record.getProjectId() != CATALOG_ID
+        ? record.getProjectId()
+        : record.getChangesList().stream()
+            .filter(Change::hasSetting)
+            .findFirst()
+            .map(change -> SiteSettings.getEntityId(change.getSetting()))
+            .orElse(CATALOG_ID);
   }
 
   /**
@@ -34,7 +50,8 @@ final class RevokedWrites {
   List<Revocation> listMissedRevocations(ProjectRecord record) {
     return laterRevocations
         .computeIfAbsent(
-            new Authorization(record.getActor().getUserId(), record.getCatalogVersion()),
+            new Authorization(
+                record.getActor().getUserId(), getResourceId(record), record.getCatalogVersion()),
             this::listLaterRevocations)
         .stream()
         .filter(revocation -> revocation.getTimeMillis() <= record.getTimeMillis())
@@ -43,26 +60,41 @@ final class RevokedWrites {
 
   private List<Revocation> listLaterRevocations(Authorization authorization) {
     long userId = authorization.userId();
-    Optional<Project> project = catalog.findProject(projectId);
-    if (userId == 0 || project.isEmpty()) {
+    long resourceId = authorization.resourceId();
+    long version = authorization.catalogVersion();
+    // The primary checks every change of the catalog itself against all revocations.
+    if (userId == 0 || resourceId == CATALOG_ID) {
       return List.of();
     }
-    long ownerId = project.get().getOwnerId();
-    Set<Long> resourceIds = Set.of(0L, projectId, ownerId);
-    List<Long> subjectIds = new ArrayList<>(List.of(userId));
-    catalog.listMemberships(userId, ownerId).forEach(member -> subjectIds.add(member.getTeamId()));
+    Optional<Project> project = catalog.findProject(resourceId);
+    List<Revocation> projectRevocations =
+        project.isEmpty() ? List.of() : catalog.listRevocationsAfter(resourceId, version);
+    Set<Long> resourceIds =
+        Sets.newHashSet(0L, resourceId, project.map(Project::getOwnerId).orElse(resourceId));
+    projectRevocations.forEach(revocation -> resourceIds.add(revocation.getFormerOwnerId()));
+    Predicate<Revocation> concernsResource =
+        revocation -> resourceIds.contains(revocation.getResourceId());
+
+    // The user's teams in `version` are among the current ones and those that the user has left.
+    Set<Long> subjectIds = new LinkedHashSet<>(List.of(userId));
+    catalog.listMemberships(userId).stream()
+        .filter(member -> resourceIds.contains(member.getOrganizationId()))
+        .forEach(member -> subjectIds.add(member.getTeamId()));
+    catalog.listRevocationsAfter(userId, version).stream()
+        .filter(concernsResource.and(Revocation::hasTeamId))
+        .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
     ProjectPermissions permissions = new ProjectPermissions(catalog);
-    if (catalog
-        .findAccount(userId)
-        .filter(
-            user -> permissions.getPermission(user, project.get()).compareTo(Permission.WRITE) < 0)
-        .isPresent()) {
-      subjectIds.add(projectId);
+    if (project.isPresent()
+        && catalog
+            .findAccount(userId)
+            .filter(
+                user -> !permissions.getPermission(user, project.get()).includes(Permission.WRITE))
+            .isPresent()) {
+      subjectIds.add(resourceId);
     }
     return subjectIds.stream()
-        .flatMap(subjectId ->
-            catalog.listRevocationsAfter(subjectId, authorization.catalogVersion()).stream())
-        .filter(revocation -> resourceIds.contains(revocation.getResourceId()))
+        .flatMap(subjectId -> catalog.listRevocationsAfter(subjectId, version).stream())
+        .filter(concernsResource)
         .toList();
   }
 }

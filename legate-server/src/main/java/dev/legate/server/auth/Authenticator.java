@@ -115,6 +115,7 @@ public final class Authenticator {
                           credential.toBuilder().setId(token.getId()).build()));
           case SSH_KEY_FINGERPRINT ->
               view.findSshKey(credential.getSshKeyFingerprint())
+                  .filter(key -> credential.getId() == 0 || credential.getId() == key.getId())
                   .filter(key -> !isExpired(key.getExpiresAtMillis()))
                   .map(key ->
                       createPrincipal(

@@ -31,8 +31,7 @@ public final class Authorizer {
     requireSiteReadable();
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
-            view.findProject(owner, name)
-                .or(() -> view.findProjectByFormerName(owner, name))
+            view.findProjectByAnyName(owner, name)
                 .flatMap(project -> findAccess(view, principal, project));
     ProjectAccess access =
         catalog

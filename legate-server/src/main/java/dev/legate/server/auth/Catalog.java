@@ -24,6 +24,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -123,6 +124,12 @@ public final class Catalog {
   /** Returns the site-local data in this node's copy. */
   public LocalView local() {
     return cluster.catalog().local();
+  }
+
+  /** Returns a number that grows when this site is restored, and again when it has recovered. */
+  int getRestoreEpoch() {
+    return 2 * LocalSite.readIncarnation(cluster.catalog(), federation.site())
+        + (LocalSite.isRecovering(cluster) ? 1 : 0);
   }
 
   public LocalView syncLocal() {

@@ -9,8 +9,7 @@ import java.util.stream.Collectors;
 
 /** The claim {@code name} among an ID token's {@code claims}, which lists the user's groups. */
 record GroupsClaim(Map<String, ?> claims, String name) {
-  private static final CharMatcher SEPARATORS =
-      CharMatcher.anyOf(",;|[").or(CharMatcher.whitespace());
+  private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;|[");
 
   /**
    * A missing scope omits the claim too, so only changes that a later sign-in undoes may follow.
@@ -31,11 +30,18 @@ record GroupsClaim(Map<String, ?> claims, String name) {
       // Most providers omit an empty list.
       case null -> Optional.of(Set.of());
       // AD FS sends a single group as a string. Other providers join several groups into one.
-      case String group when mirroredGroups.contains(group) || SEPARATORS.matchesNoneOf(group) ->
-          Optional.of(Set.of(group));
+      case String group when isSingleGroup(group, mirroredGroups) -> Optional.of(Set.of(group));
       case List<?> groups when groups.stream().allMatch(String.class::isInstance) ->
           Optional.of(groups.stream().map(String.class::cast).collect(Collectors.toSet()));
       default -> Optional.empty();
     };
+  }
+
+  /** A space is ambiguous only if reading it as a separator would give a mirrored group. */
+  private static boolean isSingleGroup(String text, Set<String> mirroredGroups) {
+    String words = " " + CharMatcher.whitespace().collapseFrom(text, ' ') + " ";
+    return mirroredGroups.contains(text)
+        || (SEPARATORS.matchesNoneOf(text)
+            && mirroredGroups.stream().noneMatch(group -> words.contains(" " + group + " ")));
   }
 }

@@ -83,10 +83,13 @@ public final class SessionService {
   }
 
   private Optional<Principal> resolvePrincipal(StoredSession session) {
-    // A removed SSH key can be added again by another user.
+    // Format version 4 stored no key ID, so such a session may be that of a removed key.
     return authenticator
         .authenticateCredential(session.getCredential())
-        .filter(principal -> principal.id() == session.getUserId());
+        .filter(principal ->
+            principal.id() == session.getUserId()
+                && (!session.getCredential().hasSshKeyFingerprint()
+                    || principal.credential().equals(session.getCredential())));
   }
 
   private boolean consumeLink(String code, StoredSession link) {
@@ -116,6 +119,7 @@ public final class SessionService {
         StoredSession.newBuilder()
             .setCredential(principal.credential())
             .setUserId(principal.id())
+            .setRestoreEpoch(catalog.getRestoreEpoch())
             .setExpiresAtMillis(expiresAtMillis)
             .build();
     List<LocalMutation> mutations = listExpiredRemovals(prefix);
@@ -153,6 +157,8 @@ public final class SessionService {
         .find(key)
         .or(() -> catalog.syncLocal().find(key))
         .map(value -> Messages.parse(StoredSession.parser(), value))
+        // A backup lacks the sign-outs and the uses of links that followed it.
+        .filter(session -> session.getRestoreEpoch() >= catalog.getRestoreEpoch())
         .filter(session -> session.getExpiresAtMillis() > clock.millis());
   }
 

@@ -8,10 +8,13 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.OidcService;
 import dev.legate.server.auth.SessionService;
+import dev.legate.server.auth.TeamMirror;
 import dev.legate.server.http.Routes;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Wires authentication, authorization and the catalog's services. */
@@ -29,6 +32,7 @@ public final class CatalogModule implements AutoCloseable {
   private final ProjectStatisticsReader statistics;
   private final ProtectionService protection;
   private final CatalogMaintenance maintenance;
+  private final PeriodicTask groupDelivery;
   private final Clock clock;
 
   public CatalogModule(
@@ -58,9 +62,19 @@ public final class CatalogModule implements AutoCloseable {
     protection = new ProtectionService(catalog, cluster, federation);
     maintenance =
         new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler, clock);
+    TeamMirror teams = new TeamMirror(catalog, federation);
+    groupDelivery =
+        scheduler.createTask(
+            "deliver-groups",
+            Duration.ofSeconds(2),
+            () -> {
+              if (cluster.isLeader(SiteCluster.METADATA_SHARD_ID) && cluster.isReady()) {
+                teams.deliverPendingReports();
+              }
+            });
     oidc =
         Optional.ofNullable(config.oidc())
-            .map(provider -> new OidcService(provider, catalog, authenticator));
+            .map(provider -> new OidcService(provider, catalog, authenticator, teams, clock));
   }
 
   public Catalog catalog() {
@@ -124,10 +138,12 @@ public final class CatalogModule implements AutoCloseable {
   /** Starts the background work. Call it after the federation has started. */
   public void start() {
     maintenance.start();
+    groupDelivery.start();
   }
 
   @Override
   public void close() {
+    groupDelivery.close();
     maintenance.close();
   }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
@@ -27,6 +29,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Users, their access tokens and their SSH keys. */
@@ -188,6 +192,10 @@ public final class UserService {
             .setIssuerId(issuer.id())
             .setExpiresAtMillis(issuer.expiresAtMillis());
     caller.scopes().forEach(scope -> key.addScopes(scope.toString()));
+    catalog
+        .syncView()
+        .findSshKey(key.getFingerprint())
+        .ifPresent(previous -> requireIssuedScopes(caller, previous));
     long id =
         catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId);
     return catalog.syncView().requireSshKey(caller.id(), id);
@@ -202,6 +210,28 @@ public final class UserService {
     requireSelfOrSiteAdmin(caller, userId);
     CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(keyId);
     catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteSshKey(id), requestId);
+  }
+
+  /** Refuses a renewal that would leave {@code key} with fewer scopes than what it has issued. */
+  private void requireIssuedScopes(Principal caller, SshKey key) {
+    CatalogView view = catalog.view();
+    List<String> names =
+        Stream.concat(
+                view.listTokens(caller.id()).stream()
+                    .filter(issued -> issued.getIssuerId() == key.getId())
+                    .map(AccessToken::getScopesList),
+                view.listSshKeys(caller.id()).stream()
+                    .filter(issued -> issued.getIssuerId() == key.getId())
+                    .map(SshKey::getScopesList))
+            .flatMap(List::stream)
+            .toList();
+    Set<TokenScope> missing = Sets.difference(TokenScope.expandNames(names), caller.scopes());
+    if (!missing.isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "key %s has issued credentials with the scopes %s; renew it with a credential that has them"
+              .formatted(key.getFingerprint(), missing));
+    }
   }
 
   private Issuer getIssuer(Principal caller) {

@@ -2,8 +2,11 @@ package dev.legate.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Permission;
@@ -19,10 +22,22 @@ public final class AccessControl {
   public static final String CSRF_FIELD = "_csrf";
   public static final String CSRF_HEADER = "X-CSRF-Token";
 
-  /** What users need to follow a recovery. Routes for site administrators also stay available. */
+  private static final char CSRF_SEPARATOR = '.';
+
+  /** What a recovery needs. Its backup holds credentials that may have been revoked since. */
   private static final ImmutableSet<String> RECOVERY_PATHS =
       ImmutableSet.of(
-          "/api/legate/v1/status", "/api/legate/v1/sites", "/api/v3/user", "/metrics", "/logout");
+          "/api/legate/v1/status",
+          "/api/legate/v1/sites",
+          "/api/v3/user",
+          "/metrics",
+          "/logout",
+          "/api/legate/v1/recovery",
+          "/api/legate/v1/sites/{site}/retire",
+          "/api/legate/v1/nodes",
+          "/api/legate/v1/nodes/{node}",
+          "/api/legate/v1/nodes/{node}/replacement",
+          "/-/sites");
 
   private final Authenticator authenticator;
   private final Authorizer authorizer;
@@ -48,11 +63,12 @@ public final class AccessControl {
       case PUBLIC -> {}
       case AUTHENTICATED -> {
         request.principal();
-        if (!RECOVERY_PATHS.contains(route.path())) {
-          authorizer.requireSiteReadable();
-        }
+        requireAvailable(route);
       }
-      case SITE_ADMIN -> request.principal().requireSiteAdmin();
+      case SITE_ADMIN -> {
+        request.principal().requireSiteAdmin();
+        requireAvailable(route);
+      }
       case PROJECT, PROJECT_METADATA ->
           request.setAccess(
               findRepeatedAccess(route, request)
@@ -65,6 +81,8 @@ public final class AccessControl {
     }
     if (route.rule().permission() != Permission.NONE) {
       request.setRevalidator(authorizer.createRevalidator(request.access()));
+      // Binds the page's forms to the project, whose name another project can take.
+      request.setCsrfToken(request.csrfToken() + CSRF_SEPARATOR + request.access().projectId());
     } else if (!route.rule().equals(AccessRule.PUBLIC)) {
       request.setRevalidator(authorizer.createRevalidator(request.principal()));
     }
@@ -90,8 +108,25 @@ public final class AccessControl {
             : Iterables.getFirst(
                 request.readFormFields().getOrDefault(CSRF_FIELD, List.of()), null);
     if (token == null
-        || !MessageDigest.isEqual(token.getBytes(UTF_8), request.csrfToken().getBytes(UTF_8))) {
+        || !MessageDigest.isEqual(getSessionPart(token), getSessionPart(request.csrfToken()))) {
       throw HttpError.forbidden("The form's CSRF token is missing or stale; reload the page");
+    }
+    if (token.indexOf(CSRF_SEPARATOR) >= 0
+        && route.rule().permission() != Permission.NONE
+        && !token.equals(request.csrfToken())) {
+      throw new RefusedException(
+          Refusal.Code.CONFLICT,
+          "the page shows another project than the one that now has this name; reload the page");
+    }
+  }
+
+  private static byte[] getSessionPart(String csrfToken) {
+    return Splitter.on(CSRF_SEPARATOR).splitToList(csrfToken).getFirst().getBytes(UTF_8);
+  }
+
+  private void requireAvailable(Route route) {
+    if (!RECOVERY_PATHS.contains(route.path())) {
+      authorizer.requireSiteReadable();
     }
   }
 

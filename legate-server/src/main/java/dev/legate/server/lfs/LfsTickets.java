@@ -40,11 +40,13 @@ public final class LfsTickets {
 
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 
+  private final Catalog catalog;
   private final Authenticator authenticator;
   private final Clock clock;
   private final Supplier<ByteString> signingKey;
 
   LfsTickets(Catalog catalog, Authenticator authenticator, Clock clock) {
+    this.catalog = catalog;
     this.authenticator = authenticator;
     this.clock = clock;
     this.signingKey =
@@ -59,7 +61,7 @@ public final class LfsTickets {
             LfsTicket.newBuilder()
                 .setCredential(access.principal().credential())
                 .setUserId(access.principal().id())
-                .setProject(access.fullName())
+                .setProjectId(access.projectId())
                 .setUpload(upload)
                 .setExpiresAtMillis(clock.millis() + LIFETIME.toMillis())
                 .build()
@@ -78,7 +80,7 @@ public final class LfsTickets {
     if (!header.startsWith(SCHEME)) {
       return Optional.empty();
     }
-    String project = request.pathParam("owner") + "/" + request.pathParam("repo");
+
     boolean upload =
         !request.http().req().getMethod().equals("GET")
             && !request.http().path().endsWith("/objects/batch");
@@ -86,7 +88,7 @@ public final class LfsTickets {
         verify(header.substring(SCHEME.length()))
             .filter(ticket ->
                 ticket.getExpiresAtMillis() > clock.millis()
-                    && ticket.getProject().equals(project)
+                    && isForRequestedProject(ticket, request)
                     && (ticket.getUpload() || !upload))
             .flatMap(ticket ->
                 authenticator
@@ -94,6 +96,14 @@ public final class LfsTickets {
                     .filter(principal -> principal.id() == ticket.getUserId()))
             .orElseThrow(() ->
                 HttpError.unauthorized("The LFS ticket is expired or not valid for this request")));
+  }
+
+  private boolean isForRequestedProject(LfsTicket ticket, RequestContext request) {
+    return catalog
+        .findInSite(view ->
+            view.findProjectByAnyName(request.pathParam("owner"), request.pathParam("repo"))
+                .filter(project -> project.getId() == ticket.getProjectId()))
+        .isPresent();
   }
 
   private Optional<LfsTicket> verify(String text) {

@@ -29,6 +29,6 @@ class GroupsClaimTest {
   }
 
   private static Optional<Set<String>> readGroups(Map<String, ?> claims) {
-    return new GroupsClaim(claims, "groups").readGroups(Set.of(DISTINGUISHED_NAME));
+    return new GroupsClaim(claims, "groups").readGroups(Set.of(DISTINGUISHED_NAME, "b"));
   }
 }

@@ -9,7 +9,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,6 @@ class AuditThroughCutTest {
   private final TestUser user = cluster.createUser("asha");
 
   @Test
-  @ExpectedFailure(journal = "bug-audit-log-omits-grants.md", message = "project.set")
   void listsCreationOfProjectThatPrecedesOlderRecordOfReplica() {
     TestProject earlier = cluster.createProject(user);
     cluster.cutLinkAndAwaitDetection();
@@ -42,7 +40,6 @@ class AuditThroughCutTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-write-after-revocation-not-flagged.md", message = "grant_reduced")
   void keepsFlagAfterItsAuthorLeavesTheTeam(@TempDir Path directory) {
     TestProject project = new TestProject("org-" + user.login(), "ledger");
     String organization = "/api/v3/orgs/" + project.owner();
@@ -67,9 +64,6 @@ class AuditThroughCutTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-write-after-revocation-not-flagged.md",
-      message = "user_suspended")
   void flagsWebhookOfSuspendedUser() {
     TestProject project = cluster.createProject(user);
     cluster.cutLinkAndAwaitDetection();

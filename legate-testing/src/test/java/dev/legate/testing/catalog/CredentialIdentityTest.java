@@ -10,7 +10,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +38,6 @@ class CredentialIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-revoked-session-returns.md", message = "expected: 303")
   void keepsSessionRevokedWhenItsKeyIsAddedAgain() throws IOException {
     WebSession session = signInOverSsh();
 
@@ -50,9 +48,6 @@ class CredentialIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-key-renewal-revokes-tokens.md",
-      message = "tokens after the renewal")
   void renewsKeyWithoutRevokingWhatItIssued() throws IOException {
     WebSession session = signInOverSsh();
     session.post(
@@ -83,7 +78,6 @@ class CredentialIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-name-reuse-reaches-other-project.md", message = "expected: 401")
   void bindsLfsTicketToItsProjectThroughRenames() throws IOException {
     TestProject project = cluster.createProject(user);
     String ticket =
@@ -108,7 +102,6 @@ class CredentialIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-name-reuse-reaches-other-project.md", message = "expected: 409")
   void refusesFormOfProjectWhoseNameAnotherHasTaken() {
     TestProject project = cluster.createProject(user);
     WebSession session = WebSession.signIn(site.url(), user.token());

@@ -8,7 +8,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -39,7 +38,6 @@ class RestoredAccessTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-recovering-site-trusts-old-admin.md", message = "expected: 503")
   void disclosesNoDataToAdministratorsWhileRecovering() {
     TestSite site = cluster.replica();
     RestClient admin = site.api(cluster.admin());
@@ -58,7 +56,6 @@ class RestoredAccessTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-revoked-session-returns.md", message = "expected: 303")
   void endsSessionsAndSignInLinksOfTheBackup() {
     TestSite site = cluster.replica();
     TestUser user = cluster.createUser("asha");

@@ -11,7 +11,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -150,7 +149,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-sso-duplicates-email.md", message = "only once")
   void givesNoSecondAccountTheAddressOfACodeOwner() throws Exception {
     admin.post("/api/v3/admin/users", Map.of("login", "lena", "email", "lena@example.com"));
 
@@ -192,7 +190,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "expected: \"none\"")
   void endsGrantsOfRemovedMemberWhomAnOmittedClaimHadAlreadyRemoved() throws Exception {
     joinMirroredTeam("omitted");
     admin.post("/api/v3/orgs/org-omitted/repos", Map.of("name", "ledger"));
@@ -208,7 +205,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "Expecting empty")
   void readsStringWithSpaceAsOneGroup() throws Exception {
     joinMirroredTeam("spaced");
 
@@ -218,7 +214,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-sso-keeps-removed-access.md", message = "Expecting empty")
   void appliesRemovalAfterCutUnlessALaterSignInSupersedesIt() throws Exception {
     joinMirroredTeam("returned");
     joinMirroredTeam("departed");

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class TerminalOutputTest {
   @Test
-  @ExpectedFailure(journal = "bug-error-prints-escape-sequences.md", message = "not to contain")
   void printsNoControlCharacterOfAnErrorMessage() {
     TestCluster cluster = TestCluster.shared();
 

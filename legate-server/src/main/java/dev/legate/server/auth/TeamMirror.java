@@ -1,0 +1,179 @@
+package dev.legate.server.auth;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
+import com.google.protobuf.Empty;
+import dev.legate.core.LocalEntries;
+import dev.legate.core.LocalView;
+import dev.legate.core.Messages;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Team;
+import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import dev.legate.server.auth.proto.GroupReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes teams follow the groups that the identity provider reported at a user's latest sign-in. A
+ * site stores each report until the primary has applied it, so a cut only delays a removal.
+ */
+public final class TeamMirror {
+  private static final Logger logger = LoggerFactory.getLogger(TeamMirror.class);
+  private static final SiteMethod<GroupReport, Empty> APPLY =
+      new SiteMethod<>("catalog.applyGroups", GroupReport.parser(), Empty.parser());
+  private static final String PENDING_PREFIX = "groups/pending/";
+
+  /** At the primary: the time of each user's latest report. */
+  private static final String LATEST_PREFIX = "groups/latest/";
+
+  private final Catalog catalog;
+  private final Federation federation;
+
+  public TeamMirror(Catalog catalog, Federation federation) {
+    this.catalog = catalog;
+    this.federation = federation;
+    federation.register(APPLY, (_, _, report) -> applyReport(report));
+  }
+
+  /** Sends the stored reports to the primary, if it is connected. */
+  public void deliverPendingReports() {
+    if (federation.isConnected(federation.primary())) {
+      catalog
+          .local()
+          .list(PENDING_PREFIX)
+          .values()
+          .forEach(value ->
+              deliverReport(Messages.parse(GroupReport.parser(), value), /* delayed= */ true));
+    }
+  }
+
+  /** Stores the groups of a sign-in, and waits for the primary only if a team must change. */
+  void reportGroups(Principal user, GroupsClaim claim, long timeMillis) {
+    CatalogView view = catalog.syncView();
+    Set<String> mirroredGroups =
+        streamMirroredTeams(view).map(Team::getExternalGroup).collect(Collectors.toSet());
+    if (mirroredGroups.isEmpty()) {
+      return;
+    }
+    Optional<Set<String>> groups = claim.readGroups(mirroredGroups);
+    if (groups.isEmpty()) {
+      logger.warn(
+          "Teams stay unchanged until the next sign-in: user={}, cause=the ID token's claim {} is not a complete list of groups",
+          user.login(),
+          claim.name());
+      return;
+    }
+    GroupReport report =
+        GroupReport.newBuilder()
+            .setUserId(user.id())
+            .addAllGroups(groups.get())
+            .setClaimOmitted(claim.isOmitted())
+            .setTimeMillis(timeMillis)
+            .build();
+    catalog.writeLocal(
+        List.of(LocalEntries.putMessage(PENDING_PREFIX + user.id(), report).build()));
+    if (!listOutdatedTeams(view, report).isEmpty()) {
+      deliverReport(report, /* delayed= */ false);
+    }
+  }
+
+  private void deliverReport(GroupReport report, boolean delayed) {
+    try {
+      federation.call(
+          federation.primary(), CATALOG_ID, APPLY, report.toBuilder().setDelayed(delayed).build());
+      catalog.writeLocal(
+          List.of(
+              LocalMutation.newBuilder()
+                  .setKey(PENDING_PREFIX + report.getUserId())
+                  .setExpectedValue(report.toByteString())
+                  .build()));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.warn(
+          "A change of teams is postponed: userId={}, cause={}",
+          report.getUserId(),
+          e.getMessage());
+    }
+  }
+
+  private Empty applyReport(GroupReport report) {
+    LocalView local = catalog.syncLocal();
+    String key = LATEST_PREFIX + report.getUserId();
+    long appliedMillis = LocalEntries.readCounter(local, key);
+    long pendingMillis =
+        local
+            .find(PENDING_PREFIX + report.getUserId())
+            .map(value -> Messages.parse(GroupReport.parser(), value).getTimeMillis())
+            .orElse(0L);
+    if (!report.getDelayed() || report.getTimeMillis() >= Math.max(appliedMillis, pendingMillis)) {
+      catalog.writeLocal(
+          List.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis())));
+      listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private void updateMembership(Team team, GroupReport report) {
+    Membership.Builder membership =
+        Membership.newBuilder()
+            .setUserId(report.getUserId())
+            .setOrganizationId(team.getOrganizationId())
+            .setTeamId(team.getId());
+    catalog.execute(
+        Actor.getDefaultInstance(),
+        isInGroup(team, report)
+            ? CatalogCommand.newBuilder().setPutMembership(membership)
+            : describeDeparture(catalog.syncView(), membership)
+                .setKeepGrants(report.getClaimOmitted()),
+        /* requestId= */ "");
+  }
+
+  /** Additions come first: a user who changes teams must not leave the organization in between. */
+  private static List<Team> listOutdatedTeams(CatalogView view, GroupReport report) {
+    return streamMirroredTeams(view)
+        .filter(team -> isInGroup(team, report) != view.isTeamMember(team, report.getUserId()))
+        .filter(team ->
+            !(report.getDelayed() && isInGroup(team, report) && isRemovedSince(view, team, report)))
+        .sorted(Comparator.comparing(team -> !isInGroup(team, report)))
+        .toList();
+  }
+
+  /** A delayed report must not undo an owner's later removal of the user. */
+  private static boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
+    return view.listRevocationsAfter(report.getUserId(), 0).stream()
+        .anyMatch(revocation ->
+            revocation.getResourceId() == team.getOrganizationId()
+                && revocation.getTimeMillis() >= report.getTimeMillis());
+  }
+
+  private static Stream<Team> streamMirroredTeams(CatalogView view) {
+    return view.streamTeams().filter(team -> !team.getExternalGroup().isEmpty());
+  }
+
+  private static boolean isInGroup(Team team, GroupReport report) {
+    return report.getGroupsList().contains(team.getExternalGroup());
+  }
+
+  /** A member who leaves the last team leaves the organization too, and so loses its base role. */
+  private static CatalogCommand.Builder describeDeparture(
+      CatalogView view, Membership.Builder team) {
+    boolean staysInOrganization =
+        view.listMemberships(team.getUserId(), team.getOrganizationId()).stream()
+            .anyMatch(held ->
+                held.getAdmin() || (held.getTeamId() != 0 && held.getTeamId() != team.getTeamId()));
+    return CatalogCommand.newBuilder()
+        .setDeleteMembership(staysInOrganization ? team : team.clearTeamId());
+  }
+}
