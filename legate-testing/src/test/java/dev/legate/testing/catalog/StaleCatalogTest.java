@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
 import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StaleCatalogTest {
@@ -25,6 +29,40 @@ class StaleCatalogTest {
           .atMost(Duration.ofSeconds(40))
           .untilAsserted(
               () -> assertThat(api.send("GET", "/metrics", null).status()).isEqualTo(503));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-push-after-rename-reaches-old-project.md",
+      message = "not to be equal")
+  void resolvesNoReusedNameToItsFormerProject() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .sites("frankfurt")
+            .partitionable()
+            .config("cluster.maxCatalogStaleness", "8s")
+            .start()) {
+      TestUser admin = cluster.admin();
+      TestUser writer = cluster.createUser("asha");
+      TestProject project = cluster.createProject(admin, writer);
+      RestClient api = cluster.primary().node(0).api(admin);
+      TestNode isolated = cluster.primary().node(2);
+
+      cluster.isolateNode(isolated);
+      api.patch(project.apiPath(""), Map.of("name", "former"));
+      api.post("/api/v3/user/repos", Map.of("name", project.name()));
+
+      // The writer cannot read the new project, and this request needs no other node.
+      RestResponse response =
+          isolated
+              .api(writer)
+              .send(
+                  "GET",
+                  "/" + project.fullName() + ".git/info/refs?service=git-upload-pack",
+                  null,
+                  Map.of("Git-Protocol", "version=2"));
+      assertThat(response.status()).isNotEqualTo(200);
     }
   }
 }
