@@ -13,12 +13,9 @@ import dev.legate.server.auth.proto.Credential;
 import java.net.URI;
 import java.time.Clock;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Single sign-on: maps the provider's identities to users, and its groups to teams. */
 public final class OidcService {
-  private static final Logger logger = LoggerFactory.getLogger(OidcService.class);
 
   private final OidcClient client;
   private final Catalog catalog;
