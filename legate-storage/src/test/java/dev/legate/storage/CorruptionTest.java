@@ -80,19 +80,4 @@ class CorruptionTest extends StoreFixture {
       file.write(value ^ 0x91);
     }
   }
-
-  private record PeerSource(ProjectObjects objects) implements RepairSource {
-    @Override
-    public InputStream openFile(int shardId, long projectId, StoredFile file) throws IOException {
-      return objects.files().open(file, 0);
-    }
-
-    @Override
-    public InputStream openAllObjects(int shardId, long projectId, long minimumIndex)
-        throws IOException {
-      var output = new ByteArrayOutputStream();
-      objects.writeAllObjects(output);
-      return new ByteArrayInputStream(output.toByteArray());
-    }
-  }
 }

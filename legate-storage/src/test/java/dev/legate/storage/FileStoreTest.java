@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -95,6 +98,32 @@ class FileStoreTest extends StoreFixture {
     FileCleanup.deleteOrphans(node.objects, Instant.MAX);
 
     assertThat(node.objects.files().has(FILE)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-scrub-deletes-logged-files.md", message = "to exist")
+  void scrubKeepsAFileThatAnUnappliedEntryMayName() throws IOException {
+    FileStore files = node.objects.files();
+    files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
+
+    node.store.getMaintenance().scrub();
+
+    assertThat(files.getPath(FILE)).exists();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-snapshot-loses-lfs-objects.md", message = "to exist")
+  void keepsFilesDuringAProjectSnapshot() throws IOException {
+    node.objects.files().receive(FILE, 0, new ByteArrayInputStream(CONTENT));
+    ProjectSnapshotChunk.Builder chunk =
+        ProjectSnapshotChunk.newBuilder().setApplied(node.getView().log().getApplied());
+    chunk.getAppliedBuilder().putHeads("austin", StreamHead.newBuilder().setSequence(1).build());
+    node.execute(Command.newBuilder().setInstallSnapshot(chunk));
+
+    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+
+    assertThat(node.objects.files().getPath(FILE)).exists();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import dev.legate.storage.pack.RawIds;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +60,20 @@ class PruneTest extends StoreFixture {
     node.trimLog();
 
     assertThat(node.objects.planPrune()).as("plan that drops reachable objects").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-prune-spreads-pack-damage.md", message = "not valid")
+  void copyKeepsWhatItsRefsNeedDespiteAWrongPlan() throws IOException {
+    node.trimLog();
+    PruneObjects.Builder plan = node.objects.planPrune().orElseThrow().toBuilder();
+    history.listReachable(List.of(kept)).forEach(id -> plan.addObjectIds(RawIds.encode(id)));
+
+    node.prune(plan.build());
+    node.repackIncrementally();
+
+    node.verifyClone(kept);
+    assertThat(node.has(abandoned)).isFalse();
   }
 
   @Test
