@@ -6,7 +6,7 @@
 - **Cause:** the scrub kept only the files of the applied state. Its one guard, that the copy had applied an entry since its start,
   holds on any node that keeps running.
 - **Fix:** a copy deletes orphans only after it has applied the whole log of a leader that a majority confirms. No other entry that
-  exists then can commit. The scrub requires that in 12 consecutive rounds, which covers a proposal that was on its way to the log when
+  exists then can commit. The scrub requires that in three consecutive rounds, which covers a proposal that was on its way to the log when
   a process was paused or a clock jumped. Orphans also stay while a repack may be about to install them.
-- **Cost:** orphans go two minutes later, and stay while the shard has no majority.
+- **Cost:** orphans go up to 30 s later, and stay while the shard has no majority.
 - **Test:** `FileStoreTest.scrubKeepsAFileThatAnUnappliedEntryMayName`.

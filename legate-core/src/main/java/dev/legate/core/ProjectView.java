@@ -10,6 +10,7 @@ import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
@@ -134,6 +135,11 @@ public final class ProjectView {
 
   public Optional<LfsObject> findLfsObject(String sha256) {
     return tables.find(LFS_OBJECTS, Key.of(sha256));
+  }
+
+  /** Returns the LFS object whose row {@code entry} is, if it is one. */
+  public static Optional<LfsObject> decodeLfsRow(SnapshotEntry entry) {
+    return LFS_OBJECTS.decodeIfOwnRow(entry.getKey().toByteArray(), entry.getValue().toByteArray());
   }
 
   public void scanLfsObjects(Predicate<LfsObject> visitor) {

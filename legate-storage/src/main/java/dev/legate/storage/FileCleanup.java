@@ -45,37 +45,57 @@ final class FileCleanup {
         paths.add(project.getSource().getPackPath(pack.getSha256()));
       }
     }
-    deleteUnreferenced(
-        project,
-        paths,
-        Instant.MAX,
-        snapshot ->
-            Lists.transform(
-                snapshot.getObjectTables(project.getProjectId()).getManifest().getPacksList(),
-                PackFiles::toStoredFile));
+    selectUnused(
+            project,
+            paths,
+            Instant.MAX,
+            snapshot ->
+                Lists.transform(
+                    snapshot.getObjectTables(project.getProjectId()).getManifest().getPacksList(),
+                    PackFiles::toStoredFile))
+        .deleteFiles();
   }
 
-  /** Like {@link #deleteOrphans}, for {@code packs} only. */
+  /** Deletes the unreferenced {@code packs} that nobody has used since {@code cutoff}. */
   static void deleteObsoletePacks(ProjectObjects project, List<Path> packs, Instant cutoff)
       throws IOException {
-    deleteUnreferenced(
-        project, packs, cutoff, snapshot -> snapshot.listReferencedPacks(project.getProjectId()));
+    selectUnused(
+            project,
+            packs,
+            cutoff,
+            snapshot -> snapshot.listReferencedPacks(project.getProjectId()))
+        .deleteFiles();
   }
 
-  /** Deletes the unreferenced and partial files that nobody has used since {@code cutoff}. */
+  /**
+   * Passes the unreferenced and partial files that nobody has used since {@code cutoff} to the
+   * shard's {@link OrphanFiles}, which deletes them.
+   */
   static void deleteOrphans(ProjectObjects project, Instant cutoff) throws IOException {
-    // After a long outage, an old file may belong to a committed entry that awaits its replay.
-    if (!project.getShard().hasAdvanced()) {
-      return;
+    FileCleanup cleanup =
+        selectUnused(
+            project,
+            Disk.listDirectory(project.getSource().directory()),
+            cutoff,
+            snapshot -> snapshot.listReferencedFiles(project.getProjectId()));
+    if (cleanup.excludeReferenced()) {
+      project.getShard().getOrphanFiles().addCandidates(cleanup.modificationTimes, cleanup);
     }
-    deleteUnreferenced(
-        project,
-        Disk.listDirectory(project.getSource().directory()),
-        cutoff,
-        snapshot -> snapshot.listReferencedFiles(project.getProjectId()));
   }
 
-  private static void deleteUnreferenced(
+  /** Returns whether a repack or a project snapshot may yet come to refer to stored files. */
+  boolean hasUnfinishedWriter() {
+    return project.getShard().getMaintenance().getRepacker().isRunning(project)
+        || project.readLogState().getNextSnapshotChunk() > 0;
+  }
+
+  void deleteFiles() throws IOException {
+    if (excludeReferenced()) {
+      deleteOrDefer(project.getShard().getAppliedPosition().index());
+    }
+  }
+
+  private static FileCleanup selectUnused(
       ProjectObjects project,
       List<Path> candidates,
       Instant cutoff,
@@ -87,9 +107,7 @@ final class FileCleanup {
           .filter(time -> time.toInstant().isBefore(cutoff))
           .ifPresent(time -> cleanup.modificationTimes.put(path, time));
     }
-    if (cleanup.excludeReferenced()) {
-      cleanup.deleteOrDefer(project.getShard().getAppliedPosition().index());
-    }
+    return cleanup;
   }
 
   /** Waits for snapshot transfers, and until nobody needs the files of {@code index}. */

@@ -158,6 +158,7 @@ public final class FileStore {
       }
       Disk.touch(working);
       source.disk().publish(working, target);
+      source.caches().invalidatePack(target);
       Files.deleteIfExists(getPartialPath(file));
       return true;
     } finally {

@@ -3,6 +3,7 @@ package dev.legate.storage;
 import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
@@ -195,6 +196,12 @@ public final class ProjectObjects {
     return "shardId=%d, projectId=%d".formatted(shard.getShardId(), projectId);
   }
 
+  /** Starts a repair that also copies the objects which a ref lacks from another node. */
+  void reportMissingObjects() {
+    shard.getMaintenance().getScrubber().markIncomplete(this);
+    source.corruptionListener().run();
+  }
+
   ShardStore getShard() {
     return shard;
   }
@@ -213,6 +220,10 @@ public final class ProjectObjects {
   }
 
   private long readPruneEpoch() {
-    return new LogView(new Tables(shard.reader(), projectId)).state().getPruneEpoch();
+    return readLogState().getPruneEpoch();
+  }
+
+  LogState readLogState() {
+    return new LogView(new Tables(shard.reader(), projectId)).state();
   }
 }

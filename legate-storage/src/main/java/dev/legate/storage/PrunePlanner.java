@@ -79,7 +79,7 @@ final class PrunePlanner {
       inventory = Inventory.take(project);
       candidates = inventory.listAllIds();
     }
-    // The objects of a project snapshot arrive before its refs.
+    // The refs of an unfinished project snapshot are incomplete.
     if (inventory.log().getNextSnapshotChunk() > 0) {
       return Optional.empty();
     }
@@ -94,13 +94,22 @@ final class PrunePlanner {
       Iterable<ObjectId> candidates, Inventory initial, int maxObjectCount) throws IOException {
     long purgedPosition = purgedIds.isEmpty() ? 0 : readDeliveredPosition();
     markedPosition = purgedPosition;
-    markRoots(true);
-    Deque<ObjectId> unreachable = sortReferrersFirst(candidates, maxObjectCount);
+    Deque<ObjectId> unreachable;
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      markRoots(snapshot, /* includeRefs= */ true);
+      unreachable = sortReferrersFirst(candidates, maxObjectCount);
+      if (unreachable.isEmpty()) {
+        return Optional.empty();
+      }
+      requireUnneeded(snapshot, Set.copyOf(unreachable));
+    }
     Inventory inventory = initial;
     // Each round is shorter than the last, so a busy project still gets a current plan.
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
       long previousPosition = markedPosition;
-      markRoots(false);
+      try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+        markRoots(snapshot, /* includeRefs= */ false);
+      }
       inventory = markNewObjects(inventory);
       if (markedPosition == previousPosition) {
         break;
@@ -121,6 +130,20 @@ final class PrunePlanner {
                 .setPurgedPosition(purgedPosition)
                 .addAllObjectIds(ids)
                 .build());
+  }
+
+  private void requireUnneeded(ShardSnapshot snapshot, Set<ObjectId> ids) throws IOException {
+    RefCheck.Result check = RefCheck.checkRefs(project, snapshot, ids);
+    if (!check.isComplete()) {
+      project.reportMissingObjects();
+    }
+    check.requireComplete();
+    if (!check.neededIds().isEmpty()) {
+      project.getSource().corruptionListener().run();
+      throw new IOException(
+          "A prune would drop %d objects that refs reach: %s"
+              .formatted(check.neededIds().size(), project));
+    }
   }
 
   /**
@@ -147,30 +170,29 @@ final class PrunePlanner {
   }
 
   /** Marks what the log entries after {@link #markedPosition} reach. */
-  private void markRoots(boolean includeRefs) throws IOException {
+  private void markRoots(ShardSnapshot snapshot, boolean includeRefs) throws IOException {
     ObjectSet pending = search.newSet();
     ObjectSet mentioned = search.newSet();
     List<StoredFile> files = new ArrayList<>();
-    long position;
-    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
-      ProjectView view = snapshot.getProjectView(project.getProjectId());
-      if (includeRefs) {
-        view.refs().forEachRef(ref -> pending.add(ObjectId.fromString(ref.getObjectId())));
-      }
-      view.log()
-          .scan(
-              markedPosition + 1,
-              logged -> {
-                ObjectPayload payload = view.log().getPayload(logged);
-                addRoots(logged.record(), payload, mentioned);
-                files.addAll(payload.getFilesList());
-                return true;
-              });
-      position = view.log().state().getPosition();
+    ProjectView view = snapshot.getProjectView(project.getProjectId());
+    // A record that was trimmed before it was marked may have changed any ref.
+    if (includeRefs || view.log().state().getTrimmedPosition() > markedPosition) {
+      view.refs().forEachRef(ref -> mentioned.add(ObjectId.fromString(ref.getObjectId())));
     }
+    view.log()
+        .scan(
+            markedPosition + 1,
+            logged -> {
+              ObjectPayload payload = view.log().getPayload(logged);
+              addRoots(logged.record(), payload, mentioned);
+              files.addAll(payload.getFilesList());
+              return true;
+            });
     for (ObjectId id : mentioned.listIds()) {
-      // A retained record can name a purged commit.
-      if (reader.has(id)) {
+      // A retained record can name a purged commit. RefCheck finds a ref's missing tip.
+      if (!reachable.contains(id) && reader.has(id)) {
+        // The walk trusts a root's stored type.
+        var _ = reader.openVerified(id);
         pending.add(id);
       }
     }
@@ -180,12 +202,14 @@ final class PrunePlanner {
         mark(project.getSource().listIds(PackFiles.fromStoredFile(file)));
       }
     }
-    markedPosition = position;
+    markedPosition = view.log().state().getPosition();
   }
 
   private static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
     Stream.concat(
-            record.getChangesList().stream().map(change -> change.getRef().getOldId()),
+            Records.flatten(record)
+                .flatMap(part -> part.getChangesList().stream())
+                .map(change -> change.getRef().getOldId()),
             Records.listTipIds(record).stream())
         .filter(id -> !id.isEmpty())
         .forEach(id -> roots.add(ObjectId.fromString(id)));

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -27,6 +26,7 @@ final class Repacker {
 
   private final NodeResources resources;
   private final DiskPacer pacer;
+  private final RepackGuard guard = new RepackGuard();
   private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
 
   /** Leaves a thread for incremental repacks. */
@@ -69,7 +69,7 @@ final class Repacker {
   }
 
   void purgeObjects(ProjectObjects project) throws IOException {
-    Inventory inventory = Inventory.take(project);
+    Inventory inventory = guard.takeVerifiedInventory(project);
     ObjectSource source = project.getSource();
     List<PackInfo> inputs = new ArrayList<>();
     for (PackInfo pack : inventory.manifest().getPacksList()) {
@@ -89,22 +89,24 @@ final class Repacker {
 
   void extendBitmaps(ProjectObjects project) throws IOException {
     Timer.Sample sample = Timer.start();
-    Inventory inventory = Inventory.take(project);
-    PackInfo bitmaps = BitmapWriter.publish(project.getSource(), inventory.tips(), pacer::throttle);
+    Inventory inventory = guard.takeVerifiedInventory(project);
+    PackInfo bitmaps =
+        BitmapWriter.publish(project.getSource(), inventory.listStoredTips(), pacer::throttle);
+    project.getSource().verifyIndexes(inventory.manifest().getPacksList());
     List<PackInfo> earlier =
         inventory.manifest().getPacksList().stream()
             .filter(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
             .toList();
     boolean installed =
-        updateManifest(
-            inventory, earlier, mutation -> mutation.replacePacks(earlier, List.of(bitmaps)));
+        inventory.updateManifest(
+            earlier, mutation -> mutation.replacePacks(earlier, List.of(bitmaps)));
     FileCleanup.deleteReplacedPacks(project, installed ? earlier : List.of(bitmaps));
     sample.stop(resources.meters().bitmapRepacks());
   }
 
   void repackIncrementally(ProjectObjects project, List<PackInfo> inputs) throws IOException {
     Timer.Sample sample = Timer.start();
-    Inventory inventory = Inventory.take(project);
+    Inventory inventory = guard.takeVerifiedInventory(project);
     List<PackInfo> outputs = new ArrayList<>();
     try (var builder = new PackBuilder(preloadHotObjects(project))) {
       for (ObjectId id : inventory.listIds(inputs)) {
@@ -119,13 +121,13 @@ final class Repacker {
 
   void repackFully(ProjectObjects project) throws IOException {
     Timer.Sample sample = Timer.start();
-    Inventory inventory = Inventory.take(project);
+    Inventory inventory = guard.takeVerifiedInventory(project);
     ObjectSource source = preloadHotObjects(project);
     List<PackInfo> outputs = new ArrayList<>();
     // Review refs stay out of this pack, so that a default clone can be served as a copy of it.
     try (var builder = new PackBuilder(source)) {
       builder.optimizeForFetches();
-      builder.addReachable(inventory.tips());
+      builder.addReachable(inventory.listStoredTips());
       publishUnlessEmpty(builder, PackInfo.Kind.REACHABLE, outputs);
     }
     List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
@@ -171,11 +173,16 @@ final class Repacker {
       List<PackInfo> outputs,
       List<ObjectId> obsoleteTombstones)
       throws IOException {
+    try {
+      RepackGuard.requireCopied(inventory, inputs, outputs);
+    } catch (IOException e) {
+      FileCleanup.deleteReplacedPacks(inventory.project(), outputs);
+      throw e;
+    }
     // A pruned hot object is in no output, so it must go with its tombstone and its dependents.
     boolean hasPrunedObjects = inventory.manifest().getTombstoneCount() > 0;
     boolean installed =
-        updateManifest(
-            inventory,
+        inventory.updateManifest(
             inputs,
             mutation -> {
               mutation.replacePacks(inputs, outputs);
@@ -197,32 +204,11 @@ final class Repacker {
     for (int index = 0; index < batches.size(); index++) {
       List<ObjectId> ids = batches.get(index);
       long estimatedBytes = remainingBytes / (batches.size() - index);
-      if (!updateManifest(
-          inventory, outputs, mutation -> mutation.removeHotObjects(ids, estimatedBytes))) {
+      if (!inventory.updateManifest(
+          outputs, mutation -> mutation.removeHotObjects(ids, estimatedBytes))) {
         return;
       }
       remainingBytes -= estimatedBytes;
     }
-  }
-
-  /** Returns false, having changed nothing, if {@code inventory} is outdated. */
-  private static boolean updateManifest(
-      Inventory inventory, List<PackInfo> requiredPacks, Consumer<ObjectMutation> update) {
-    ProjectObjects project = inventory.project();
-    return project
-        .getShard()
-        .updateManifest(
-            project,
-            inventory.replacementCount(),
-            mutation -> {
-              ObjectManifest current = mutation.getManifest();
-              // The outputs omit pruned objects, and a push may have brought one back since.
-              if (current.getTombstoneVersion() != inventory.manifest().getTombstoneVersion()
-                  || !current.getPacksList().containsAll(requiredPacks)) {
-                return false;
-              }
-              update.accept(mutation);
-              return true;
-            });
   }
 }

@@ -13,8 +13,11 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ final class Scrubber {
 
   private final NodeResources resources;
   private final DiskPacer pacer;
+  private final Set<ProjectObjects> incompleteProjects = ConcurrentHashMap.newKeySet();
   private volatile @Nullable RepairSource repairSource;
 
   Scrubber(NodeResources resources, DiskPacer pacer) {
@@ -35,6 +39,11 @@ final class Scrubber {
 
   void setRepairSource(RepairSource repairSource) {
     this.repairSource = repairSource;
+  }
+
+  /** Makes the project's next {@link #repair} look for missing objects too. */
+  void markIncomplete(ProjectObjects project) {
+    incompleteProjects.add(project);
   }
 
   /** Returns the referenced files that are missing, unreadable or altered. */
@@ -83,6 +92,9 @@ final class Scrubber {
     if (!packs.isEmpty()) {
       replacePacks(project, packs, replacementCount);
     }
+    if (incompleteProjects.remove(project)) {
+      copyMissingObjects(project, replacementCount);
+    }
     unavailable.retainAll(listReferencedFiles(project));
     if (!unavailable.isEmpty()) {
       throw new IOException(
@@ -109,26 +121,50 @@ final class Scrubber {
   /** Each node repacks on its own, so a peer has the same objects but rarely the same pack. */
   private void replacePacks(ProjectObjects project, List<PackInfo> damaged, long replacementCount)
       throws IOException {
-    ShardStore shard = project.getShard();
     // Bitmaps are computed again.
     List<PackInfo> replacements =
         damaged.stream().allMatch(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
             ? List.of()
             : List.of(copyAllObjects(project));
-    boolean replaced =
-        shard.updateManifest(
-            project,
-            replacementCount,
-            mutation -> {
-              mutation.replacePacks(damaged, replacements);
-              return true;
-            });
-    if (replaced) {
+    if (installPacks(project, damaged, replacements, replacementCount)) {
       logger.info(
           "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
       resources.meters().repairs().increment(damaged.size());
       FileCleanup.deleteReplacedPacks(project, damaged);
     }
+  }
+
+  /** Tries once, because the objects may be missing on every node. */
+  private void copyMissingObjects(ProjectObjects project, long replacementCount)
+      throws IOException {
+    Collection<ObjectId> missingIds =
+        RefCheck.checkRefs(project, Set.of()).missingIdsByRef().values();
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    logger.error("{} refs lack objects: {}", missingIds.size(), project);
+    resources.meters().corruptions().increment();
+    PackInfo copy = copyAllObjects(project);
+    if (missingIds.stream().anyMatch(project.getSource().listIds(copy)::contains)
+        && installPacks(project, List.of(), List.of(copy), replacementCount)) {
+      logger.info("Copied missing objects from another node: {}", project);
+      resources.meters().repairs().increment();
+    } else {
+      FileCleanup.deleteReplacedPacks(project, List.of(copy));
+    }
+  }
+
+  private static boolean installPacks(
+      ProjectObjects project, List<PackInfo> removed, List<PackInfo> added, long replacementCount) {
+    return project
+        .getShard()
+        .updateManifest(
+            project,
+            replacementCount,
+            mutation -> {
+              mutation.replacePacks(removed, added);
+              return true;
+            });
   }
 
   private PackInfo copyAllObjects(ProjectObjects project) throws IOException {

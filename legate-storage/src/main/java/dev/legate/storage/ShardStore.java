@@ -41,6 +41,7 @@ public final class ShardStore {
   private final Maintenance maintenance;
   private final SnapshotFileReceiver fileReceiver = new SnapshotFileReceiver(this);
   private final ObsoletePacks obsoletePacks = new ObsoletePacks(this);
+  private final OrphanFiles orphanFiles = new OrphanFiles();
   private final KeyValueReader stateReader = new LatestReader(ShardKeyspaces::state);
   private final KeyValueReader objectReader = new LatestReader(ShardKeyspaces::objects);
 
@@ -54,7 +55,6 @@ public final class ShardStore {
   private final ReadWriteLock fileDeletionLock = new ReentrantReadWriteLock();
 
   private final List<ProjectExport> exports = new CopyOnWriteArrayList<>();
-  private final LogPosition initialPosition;
   private volatile LongSupplier retainedIndex = () -> Long.MAX_VALUE;
   private volatile ShardKeyspaces keyspaces;
   private volatile LogPosition appliedPosition;
@@ -72,7 +72,6 @@ public final class ShardStore {
     appliedPosition = new LogPosition(state.getAppliedTerm(), state.getAppliedIndex());
     // RocksDB flushes what it recovers from its write-ahead log.
     durablePosition = appliedPosition;
-    initialPosition = appliedPosition;
   }
 
   /** Reads the latest state. Successive reads may see different commits. */
@@ -124,6 +123,10 @@ public final class ShardStore {
 
   public ObsoletePacks obsoletePacks() {
     return obsoletePacks;
+  }
+
+  public OrphanFiles getOrphanFiles() {
+    return orphanFiles;
   }
 
   public ProjectExport openExport(long projectId) {
@@ -211,11 +214,6 @@ public final class ShardStore {
 
   KeyValueReader getObjectReader() {
     return objectReader;
-  }
-
-  /** Returns whether the copy has applied anything since the store was opened. */
-  boolean hasAdvanced() {
-    return !appliedPosition.equals(initialPosition);
   }
 
   /** Returns how often the whole state has been replaced since the store was opened. */

@@ -8,7 +8,6 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.legate.storage.pack.RawIds;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -43,7 +42,6 @@ class DamagedPackTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-prune-spreads-pack-damage.md", message = "to raise a throwable")
   void pruneStartsARepairIfATipReadsAsABlob() throws IOException {
     history.commitEdit();
     ObjectId tip = commitLargeFile(1);
@@ -63,7 +61,6 @@ class DamagedPackTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-repack-of-damaged-index.md", message = "to raise a throwable")
   void repackStartsARepairIfAnIndexIsDamaged() throws IOException {
     pushPackAndDamageIndex();
     pushEdits("topic", 1);
@@ -80,7 +77,6 @@ class DamagedPackTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-repack-of-damaged-index.md", message = "to raise a throwable")
   void nodeWithADamagedIndexIsNoSourceOfARepair() throws IOException {
     pushPackAndDamageIndex();
 
@@ -89,7 +85,6 @@ class DamagedPackTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-repair-keeps-damaged-index.md", message = "Expecting empty")
   void repairReplacesTheMappedIndex() throws IOException {
     pushPackAndDamageIndex();
 
@@ -108,7 +103,7 @@ class DamagedPackTest extends StoreFixture {
       copy.push(history, "topic", tip);
       copy.updateBranch("blobs", tip.name(), copy.ingest(blobs.toByteArray(), tip));
     }
-    assertThat(listMissingBlobs()).hasSize(0);
+    assertThat(listMissingBlobs()).isEmpty();
     Path pack = getNewestPack();
     byte[] firstId = RawIds.encode(Collections.min(blobIds)).toByteArray();
     overwriteBytes(pack, Bytes.indexOf(Files.readAllBytes(pack), firstId), new byte[500]);

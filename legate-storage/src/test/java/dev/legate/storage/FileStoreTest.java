@@ -1,8 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.core.proto.StreamHead;
-import dev.legate.core.proto.ProjectSnapshotChunk;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.StreamHead;
 import dev.legate.storage.io.CorruptDataException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
@@ -61,11 +61,11 @@ class FileStoreTest extends StoreFixture {
 
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
     assertThat(files.has(FILE)).isTrue();
-    FileCleanup.deleteOrphans(node.objects, cutoff);
+    node.deleteOrphans(cutoff);
     assertThat(node.listFiles()).hasSize(1);
 
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
-    FileCleanup.deleteOrphans(node.objects, cutoff);
+    node.deleteOrphans(cutoff);
     assertThat(node.listFiles()).isEmpty();
   }
 
@@ -78,7 +78,7 @@ class FileStoreTest extends StoreFixture {
     AtomicLong retainedIndex = new AtomicLong(node.shard.getAppliedPosition().index());
     node.shard.retainFilesFrom(retainedIndex::get);
 
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    node.deleteOrphans(Instant.MAX);
     assertThat(unused).exists();
     assertThat(files.has(FILE)).isTrue();
 
@@ -101,19 +101,26 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-scrub-deletes-logged-files.md", message = "to exist")
   void scrubKeepsAFileThatAnUnappliedEntryMayName() throws IOException {
     FileStore files = node.objects.files();
     files.receive(FILE, 0, new ByteArrayInputStream(CONTENT));
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
 
     node.store.getMaintenance().scrub();
+    for (boolean hasAppliedLog : List.of(false, false, false, true, true, false, true, true)) {
+      node.shard.getOrphanFiles().runRound(() -> hasAppliedLog);
+    }
 
+    assertThat(files.getPath(FILE)).exists();
+    node.execute(
+        Command.newBuilder()
+            .setAddLfsObjects(true)
+            .setObjects(ObjectPayload.newBuilder().addFiles(FILE)));
+    node.shard.getOrphanFiles().runRound(() -> true);
     assertThat(files.getPath(FILE)).exists();
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-snapshot-loses-lfs-objects.md", message = "to exist")
   void keepsFilesDuringAProjectSnapshot() throws IOException {
     node.objects.files().receive(FILE, 0, new ByteArrayInputStream(CONTENT));
     ProjectSnapshotChunk.Builder chunk =
@@ -121,7 +128,7 @@ class FileStoreTest extends StoreFixture {
     chunk.getAppliedBuilder().putHeads("austin", StreamHead.newBuilder().setSequence(1).build());
     node.execute(Command.newBuilder().setInstallSnapshot(chunk));
 
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    node.deleteOrphans(Instant.MAX);
 
     assertThat(node.objects.files().getPath(FILE)).exists();
   }
@@ -138,11 +145,11 @@ class FileStoreTest extends StoreFixture {
     StoredFile pushed = node.push(history, "topic", tip).getFiles(0);
     node.repackFully();
 
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    node.deleteOrphans(Instant.MAX);
     assertThat(files.has(pushed)).isTrue();
 
     node.acknowledgeAll();
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    node.deleteOrphans(Instant.MAX);
     assertThat(files.has(pushed)).isFalse();
     assertThat(files.has(FILE)).isTrue();
     node.verifyClone(tip);

@@ -1,7 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.storage.pack.RawIds;
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +19,7 @@ import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +62,6 @@ class PruneTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-prune-spreads-pack-damage.md", message = "not valid")
   void copyKeepsWhatItsRefsNeedDespiteAWrongPlan() throws IOException {
     node.trimLog();
     PruneObjects.Builder plan = node.objects.planPrune().orElseThrow().toBuilder();
@@ -235,7 +233,7 @@ class PruneTest extends StoreFixture {
     node.execute(Command.newBuilder().setSetClosed(true));
 
     node.execute(Command.newBuilder().setPurgeProject(true));
-    FileCleanup.deleteOrphans(node.objects, Instant.MAX);
+    node.deleteOrphans(Instant.MAX);
 
     assertThat(node.has(kept)).isFalse();
     assertThat(node.listFiles()).isEmpty();

@@ -30,6 +30,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -127,7 +128,10 @@ final class TestNode implements AutoCloseable {
   }
 
   void updateBranch(String branch, String newId, ObjectPayload payload) {
-    String name = "refs/heads/" + branch;
+    updateRef("refs/heads/" + branch, newId, payload);
+  }
+
+  void updateRef(String name, String newId, ObjectPayload payload) {
     execute(
         Command.newBuilder()
             .setObjects(payload)
@@ -166,6 +170,14 @@ final class TestNode implements AutoCloseable {
 
   void prune(PruneObjects plan) {
     execute(Command.newBuilder().setPruneObjects(plan));
+  }
+
+  /** Deletes the orphans as a node does whose shard has a majority. */
+  void deleteOrphans(Instant cutoff) throws IOException {
+    FileCleanup.deleteOrphans(objects, cutoff);
+    for (int round = 0; round < OrphanFiles.REQUIRED_ROUND_COUNT; round++) {
+      shard.getOrphanFiles().runRound(() -> true);
+    }
   }
 
   void repackFully() throws IOException {

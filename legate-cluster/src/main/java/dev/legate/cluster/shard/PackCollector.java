@@ -1,6 +1,7 @@
 package dev.legate.cluster.shard;
 
 import com.google.common.collect.Comparators;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.storage.ShardStore;
@@ -20,10 +21,11 @@ import java.util.Set;
  *
  * <p>A command touches its packs on a majority just before it is proposed, so a pack that stays
  * untouched while all nodes answer is in no proposal. That time is counted in rounds, which do not
- * pass while this process is paused.
+ * pass while this process is paused. It also runs the rounds of {@link ShardStore#getOrphanFiles}.
  */
 public final class PackCollector {
   private static final int REQUIRED_ROUND_COUNT = 12;
+  private static final Duration LOG_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   /** {@code lastIndex} is the end of the longest log at {@code time}. */
   private record Round(Instant time, long lastIndex) {}
@@ -53,7 +55,22 @@ public final class PackCollector {
       } else {
         runRound(shard, store);
       }
+      if (store != null) {
+        store.getOrphanFiles().runRound(() -> hasAppliedLog(shard));
+      }
     }
+  }
+
+  /** An entry that is not in the log of a confirmed leader can no longer commit. */
+  private static boolean hasAppliedLog(Shard shard) {
+    Deadline deadline = Deadline.after(LOG_CHECK_TIMEOUT);
+    ShardApplier applier = shard.findCopy().map(ShardCopy::applier).orElse(null);
+    MemberStatus leader = shard.client().confirmLeader(deadline).orElse(null);
+    return applier != null
+        && leader != null
+        && applier.waitUntil(
+            applied -> applier.covers(applied, leader) && applied.index() >= leader.getLastIndex(),
+            deadline);
   }
 
   private void runRound(Shard shard, ShardStore store) throws IOException {

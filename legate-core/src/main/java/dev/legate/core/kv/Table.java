@@ -115,6 +115,11 @@ public final class Table<V> {
         : OptionalLong.empty();
   }
 
+  /** Decodes {@code value}, if {@code shardKey} is a key of this table. */
+  public Optional<V> decodeIfOwnRow(byte[] shardKey, byte[] value) {
+    return shardKey[Long.BYTES] == (byte) id ? Optional.of(decodeValue(value)) : Optional.empty();
+  }
+
   byte[] encodeValue(V value) {
     return encoder.apply(value);
   }

@@ -3,12 +3,13 @@ package dev.legate.federation.stream;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.federation.link.Route;
@@ -16,8 +17,8 @@ import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.Closures;
+import dev.legate.storage.FileStore;
 import dev.legate.storage.scheduler.Scheduler;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,13 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotTransfer implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  /** More than a chunk has LFS rows, so that the last chunk is left with no more than this. */
-  private static final int MAX_LFS_FILES_PER_CHUNK = 4096;
-
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final ProjectHandle project;
-  private final List<StoredFile> lfsFiles = new ArrayList<>();
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
   private final long transferId = ThreadLocalRandom.current().nextLong();
   private @Nullable ProjectSnapshotChunk installedChunk;
@@ -50,15 +47,6 @@ final class SnapshotTransfer implements AutoCloseable {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.project = cluster.readStale(projectId);
-    project
-        .view()
-        .scanLfsObjects(object ->
-            lfsFiles.add(
-                StoredFile.newBuilder()
-                    .setKind(StoredFile.Kind.LFS)
-                    .setSha256(object.getSha256())
-                    .setSize(object.getSize())
-                    .build()));
   }
 
   VersionVector getApplied() {
@@ -101,14 +89,19 @@ final class SnapshotTransfer implements AutoCloseable {
         .build();
   }
 
-  /** Git objects go with the chunk that makes the refs visible, so nothing can prune them first. */
+  /**
+   * Git objects go with the chunk that makes the refs visible, and an LFS file with its row. So the
+   * receiver's state refers to all that it has installed, and neither drops nor omits any of it.
+   */
   private ObjectPayload.Builder selectObjects(ProjectSnapshotChunk chunk) {
-    int start = Math.min(chunk.getIndex() * MAX_LFS_FILES_PER_CHUNK, lfsFiles.size());
-    if (chunk.getLast()) {
-      return gitObjects.get().toBuilder().addAllFiles(lfsFiles.subList(start, lfsFiles.size()));
+    ObjectPayload.Builder payload =
+        chunk.getLast() ? gitObjects.get().toBuilder() : ObjectPayload.newBuilder();
+    for (SnapshotEntry entry : chunk.getEntriesList()) {
+      ProjectView.decodeLfsRow(entry)
+          .ifPresent(object ->
+              payload.addFiles(FileStore.describeLfsObject(object.getSha256(), object.getSize())));
     }
-    int end = Math.min(start + MAX_LFS_FILES_PER_CHUNK, lfsFiles.size());
-    return ObjectPayload.newBuilder().addAllFiles(lfsFiles.subList(start, end));
+    return payload;
   }
 
   private ObjectPayload buildClosure() {

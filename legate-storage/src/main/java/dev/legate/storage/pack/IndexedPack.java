@@ -30,11 +30,7 @@ final class IndexedPack {
   IndexedPack(Path path, long fileSize) throws IOException {
     this.path = path;
     try (var file = new PagedFile(path, fileSize)) {
-      footer = PackFooter.read(file);
-      if (PackFooter.computeCrc(file, footer.packSize(), footer.getBitmapStart())
-          != footer.indexesCrc()) {
-        throw new CorruptDataException("index checksum mismatch in %s", path.getFileName());
-      }
+      footer = verifyIndexes(path, file);
       int size = footer.indexSize() + footer.reverseIndexSize();
       MemorySegment indexes =
           size < MIN_MAPPED_BYTES
@@ -48,6 +44,16 @@ final class IndexedPack {
               ? MIN_MAPPED_BYTES
               : Math.min(size, MIN_MAPPED_BYTES) + 2 * footer.bitmapSize();
     }
+  }
+
+  /** Returns the footer. */
+  static PackFooter verifyIndexes(Path path, PagedFile file) throws IOException {
+    PackFooter footer = PackFooter.read(file);
+    if (PackFooter.computeCrc(file, footer.packSize(), footer.getBitmapStart())
+        != footer.indexesCrc()) {
+      throw new CorruptDataException("index checksum mismatch in %s", path.getFileName());
+    }
+    return footer;
   }
 
   int estimateHeapBytes() {

@@ -34,7 +34,7 @@ public final class ObjectCaches {
             .build();
   }
 
-  /** Releases the indexes of a deleted pack. */
+  /** Releases the indexes of a pack whose file was deleted or replaced. */
   public void invalidatePack(Path path) {
     packs.invalidate(path);
   }

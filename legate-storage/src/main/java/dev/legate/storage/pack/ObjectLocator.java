@@ -40,10 +40,15 @@ final class ObjectLocator implements Closeable {
 
   private @Nullable ObjectManifest manifest;
   private List<PackHandle> packs = List.of();
+  private Set<ObjectId> ignoredTombstones = Set.of();
 
   ObjectLocator(ObjectSource source, @Nullable Pack quarantine) {
     this.source = source;
     this.quarantine = quarantine;
+  }
+
+  void ignoreTombstones(Set<ObjectId> ids) {
+    ignoredTombstones = ids;
   }
 
   boolean has(AnyObjectId id) throws IOException {
@@ -163,7 +168,7 @@ final class ObjectLocator implements Closeable {
 
   /** Returns whether an object that was just found is pruned. */
   private boolean isPruned(AnyObjectId id) throws IOException {
-    if (requireNonNull(manifest).getTombstoneCount() == 0) {
+    if (requireNonNull(manifest).getTombstoneCount() == 0 || ignoredTombstones.contains(id)) {
       return false;
     }
     // A repack removes an object together with its tombstone.

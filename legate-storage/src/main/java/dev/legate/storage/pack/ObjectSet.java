@@ -66,7 +66,7 @@ public final class ObjectSet {
     return unpackedIds.add(id.copy());
   }
 
-  void clear() {
+  public void clear() {
     positions.clear();
     unpackedIds.clear();
   }

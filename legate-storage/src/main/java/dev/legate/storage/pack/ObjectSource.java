@@ -2,9 +2,13 @@ package dev.legate.storage.pack;
 
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
+import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.io.PagedFile;
 import dev.legate.storage.proto.PackInfo;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
@@ -68,6 +72,25 @@ public record ObjectSource(
         return value instanceof AnyObjectId id && indexes.index.hasObject(id);
       }
     };
+  }
+
+  /** Verifies indexes again. They were verified when loaded, but a mapping shows later damage. */
+  public void verifyIndexes(List<PackInfo> packs) throws IOException {
+    for (PackInfo pack : packs) {
+      Path path = getPackPath(pack.getSha256());
+      try (var file = new PagedFile(path, pack.getSize())) {
+        var _ = IndexedPack.verifyIndexes(path, file);
+      } catch (CorruptDataException | EOFException | NoSuchFileException e) {
+        throw reportCorruption(e);
+      }
+    }
+  }
+
+  IOException reportCorruption(IOException cause) {
+    caches.invalidateContents();
+    corruptionListener.run();
+    return new IOException(
+        "this node's copy of the project is damaged and is being repaired; try again", cause);
   }
 
   IndexedPack loadPack(PackInfo pack) throws IOException {

@@ -73,6 +73,7 @@ public final class PackFiles {
     file.openRange(0, file.size()).transferTo(hashing);
     String sha256 = hashing.hash().toString();
     file.publish(source.getPackPath(sha256));
+    source.caches().invalidatePack(source.getPackPath(sha256));
     return PackInfo.newBuilder()
         .setKind(kind)
         .setSha256(sha256)

@@ -96,6 +96,23 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     return loader;
   }
 
+  /**
+   * Returns an object whose type and content match its ID, for a caller that retains nothing of it.
+   * {@link #findType} verifies nothing, and {@link #open} no large blob until it is read.
+   */
+  public ObjectLoader openVerified(AnyObjectId id) throws IOException {
+    return detectCorruption(() -> {
+      ObjectLoader object = load(id, locate(id, OBJ_ANY));
+      object.copyTo(OutputStream.nullOutputStream());
+      return object;
+    });
+  }
+
+  /** Makes the pruned objects {@code ids} readable for as long as they are stored. */
+  public void ignoreTombstones(Set<ObjectId> ids) {
+    locator.ignoreTombstones(ids);
+  }
+
   /** Reserves heap for state that the caller keeps until it closes this reader. */
   public void reserveHeap(long byteCount) {
     if (reservation == null) {
@@ -277,10 +294,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   }
 
   IOException reportCorruption(IOException cause) {
-    source.caches().invalidateContents();
-    source.corruptionListener().run();
-    return new IOException(
-        "this node's copy of the project is damaged and is being repaired; try again", cause);
+    return source.reportCorruption(cause);
   }
 
   private interface Read<T> {

@@ -3,6 +3,8 @@ package dev.legate.testing.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -10,10 +12,8 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,12 +54,14 @@ class ProjectErasureTest {
     }
   }
 
-  private static long countPacks(TestCluster cluster) throws IOException {
+  private static long countPacks(TestCluster cluster) {
     long count = 0;
     for (TestNode node : cluster.nodes()) {
-      try (Stream<Path> files = Files.walk(node.dataDirectory())) {
-        count += files.filter(file -> file.toString().endsWith(".pack")).count();
-      }
+      // Unlike Files.walk, this tolerates files that the running node deletes meanwhile.
+      count +=
+          Streams.stream(Files.fileTraverser().breadthFirst(node.dataDirectory().toFile()))
+              .filter(file -> file.getName().endsWith(".pack"))
+              .count();
     }
     return count;
   }
