@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Comment;
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.core.review.ReviewCommands.BEN;
 import static dev.legate.core.review.ReviewCommands.buildBranchPush;
 import static dev.legate.core.review.ReviewCommands.buildCommand;
@@ -52,6 +54,18 @@ class PublishedDraftsTest extends TwoSiteFixture {
     assertThat(reviews.listCommentHeaders(number))
         .map(header -> reviews.loadBody(header).getBody())
         .containsExactly("", "First", "Second", "Second, edited");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-equal-vote-not-listed.md", message = "APPROVE")
+  void listsVoteThatEqualsReplacedVote() {
+    bangalore.accept(ReviewCommands.buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+
+    publishVote();
+
+    assertThat(new ReviewView(bangalore.view()).listCommentHeaders(number, Comment.Kind.SUMMARY))
+        .map(Comment::getVerdict)
+        .containsExactly(Verdict.APPROVE, Verdict.REQUEST_CHANGES, Verdict.APPROVE);
   }
 
   @Test

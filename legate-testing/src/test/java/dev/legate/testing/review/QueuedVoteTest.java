@@ -1,5 +1,11 @@
 package dev.legate.testing.review;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,8 +55,173 @@ class QueuedVoteTest {
     assertRefused(fixture.tryMerge(fixture.replica, revised, Map.of()), 405, "0 of 1");
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-queued-vote-erased.md", message = "Also a typo")
+  void refusedOrSecondVoteKeepsQueuedVote() {
+    int number = openReviewAndCutLink();
+    queueVote(fixture.ben, number, "REQUEST_CHANGES", "This drops a table");
+    queueVote(fixture.chen, number, "APPROVE", "First remark");
+    queueVote(fixture.chen, number, "APPROVE", "Second remark");
+    RestClient api = fixture.replica.api(fixture.ben);
+    String votesPath = fixture.formatPullPath(number, "/reviews");
+    api.post(votesPath, Map.of("body", "A pending summary"));
+
+    assertRefused(
+        api.send("POST", votesPath, Map.of("event", "APPROVE", "body", "Also a typo")),
+        503,
+        "site_disconnected");
+
+    assertThat(api.get(fixture.formatReviewPath(number, "/draft")).path("body").asText())
+        .isEqualTo("A pending summary");
+    healLink();
+    assertThat(listSummaries(number, "/body"))
+        .containsExactly("This drops a table", "First remark", "Second remark");
+    assertVetoed(number);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-queued-vote-replaces-later-vote.md", message = "405")
+  void queuedApprovalKeepsLaterVetoAtOwner() {
+    int number = openReviewAndCutLink();
+    queueVote(fixture.ben, number, "APPROVE", "Earlier");
+    requestChanges(number);
+
+    healLink();
+
+    awaitSummaryCount(number, 2);
+    assertVetoed(number);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-queued-vote-replaces-later-vote.md", message = "202")
+  void repeatOfQueuedVoteHasNoEffect() {
+    int number = openReviewAndCutLink();
+    Map<String, ?> approval = Map.of("event", "APPROVE", "queue", true);
+    assertThat(publishWithKey(number, approval).status()).isEqualTo(202);
+    healLink();
+    requestChanges(number);
+    fixture.cluster.awaitConvergence();
+
+    assertThat(publishWithKey(number, approval).status()).isEqualTo(202);
+
+    assertThat(listSummaries(number, "/state")).containsExactly("APPROVED", "CHANGES_REQUESTED");
+    assertVetoed(number);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-archiving-drops-queued-vote.md", message = "Do not merge")
+  void archivingKeepsQueuedVeto() {
+    int number = openReviewAndCutLink();
+    queueVote(fixture.ben, number, "REQUEST_CHANGES", "Do not merge");
+    RestClient api = fixture.primary.api(fixture.asha);
+    api.patch(fixture.project.apiPath(""), Map.of("archived", true));
+
+    healLink();
+    waitUntil("the end of the archiving", () -> api.send("PATCH", fixture.project.apiPath(""), Map.of("archived", false)).status() == 200);
+    fixture.cluster.awaitConvergence();
+
+    assertThat(listSummaries(number, "/body")).containsExactly("Do not merge");
+    assertVetoed(number);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-queued-vote-not-pending.md", message = "review.approved")
+  void queuedVoteIsPendingWriteOfItsCredential() {
+    int number = openReviewAndCutLink();
+    fixture
+        .primary
+        .api(fixture.cluster.admin())
+        .delete("/api/v3/admin/users/" + fixture.ben.login() + "/authorizations");
+
+    queueVote(fixture.ben, number, "APPROVE", "");
+
+    String auditPath = fixture.project.legateApiPath("/audit-log");
+    JsonNode entry = fixture.replica.api(fixture.asha).get(auditPath).path(0);
+    assertThat(entry.findValuesAsText("action")).contains("review.approved");
+    assertThat(entry.path("final").asText()).isEqualTo("false");
+    healLink();
+    assertThat(
+            fixture
+                .primary
+                .api(fixture.asha)
+                .get(auditPath + "?flagged=true")
+                .findValuesAsText("action"))
+        .containsExactly("review.approved");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-repeated-publish-deletes-drafts.md", message = "Second")
+  void repeatedPublicationKeepsLaterDrafts() {
+    int number = openReview("change");
+    fixture.cluster.awaitConvergence();
+    RestClient api = fixture.replica.api(fixture.ben);
+    String draftPath = fixture.formatReviewPath(number, "/draft");
+    Map<String, ?> summary = Map.of("event", "COMMENT", "body", "Summary");
+    api.post(draftPath + "/comments", Map.of("path", "change", "line", 1, "body", "First"));
+    publishWithKey(number, summary).requireSuccess();
+    api.post(draftPath + "/comments", Map.of("path", "change", "line", 1, "body", "Second"));
+    api.post(fixture.formatPullPath(number, "/reviews"), Map.of("body", "Later summary"));
+
+    publishWithKey(number, summary).requireSuccess();
+
+    assertThat(api.get(draftPath).findValuesAsText("body"))
+        .containsExactly("Later summary", "Second");
+  }
+
+  private int openReviewAndCutLink() {
+    int number = openReview("change");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    return number;
+  }
+
+  private void healLink() {
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+  }
+
+  private void requestChanges(int number) {
+    fixture
+        .primary
+        .api(fixture.ben)
+        .post(fixture.formatPullPath(number, "/reviews"), Map.of("event", "REQUEST_CHANGES"));
+  }
+
+  private RestResponse publishWithKey(int number, Map<String, ?> body) {
+    return fixture
+        .replica
+        .api(fixture.ben)
+        .send("POST", fixture.formatReviewPath(number, "/draft/publish"), body, Map.of("Idempotency-Key", "publish"));
+  }
+
+  private List<String> listSummaries(int number, String jsonPointer) {
+    return ReviewFixture.listValues(
+        fixture.primary.api(fixture.asha).get(fixture.formatPullPath(number, "/reviews")),
+        jsonPointer);
+  }
+
+  private void awaitSummaryCount(int number, int expectedCount) {
+    waitUntil("the summaries", () -> listSummaries(number, "/id").size() == expectedCount);
+  }
+
+  private void assertVetoed(int number) {
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "requested changes");
+  }
+
   private int openReview(String name) {
     return fixture.openReview(fixture.primary, name, name, "text\n");
+  }
+
+  private void queueVote(TestUser user, int number, String event, String body) {
+    RestResponse response =
+        fixture
+            .replica
+            .api(user)
+            .send(
+                "POST",
+                fixture.formatReviewPath(number, "/draft/publish"),
+                Map.of("event", event, "body", body, "queue", true));
+    assertThat(response.status()).as(response.body()).isEqualTo(202);
   }
 
   private void queueVote(String command, int number) {
