@@ -9,6 +9,8 @@
     <span class="badge warning">${formatCount(draft.getCommentsCount(), "draft")}</span>
   @endif
   @if(draft.getVerdict() != Verdict.NO_VERDICT)
-    <span class="badge warning">${draft.hasQueuedVote() ? "queued vote" : "unsent vote"}</span>
+    <span class="badge warning">unsent vote</span>
+  @elseif(context.reviews().hasUndeliveredVote(context.review(), context.access().principal().id()))
+    <span class="badge warning">queued vote</span>
   @endif
 </span>

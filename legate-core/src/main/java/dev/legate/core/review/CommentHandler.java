@@ -6,12 +6,14 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.EditComment;
+import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.ThreadSummary;
@@ -48,23 +50,13 @@ final class CommentHandler {
           Code.INVALID, "an author cannot approve or request changes on their own review");
     }
     int revision = view.getRevision(review, command.getRevision()).getNumber();
-    if (command.getUnconfirmed()) {
+    if (command.getUnconfirmed() && !command.getQueue()) {
       context.requireOwner(Reviews.getScope(review));
     }
     List<Long> createdIds = new ArrayList<>();
     long summaryId = 0;
     if (votes || command.getSummary()) {
-      long draftKey =
-          PublishedDrafts.computeSummaryKey(
-              command.getDraftId(), command.getVerdict(), revision, command.getBody());
-      summaryId =
-          findPublished(draftKey)
-              .orElseGet(() ->
-                  emitComment(
-                      createComment(command.getBody(), revision)
-                          .setKind(Comment.Kind.SUMMARY)
-                          .setDraftKey(draftKey)
-                          .setVerdict(command.getVerdict())));
+      summaryId = addSummary(command, revision);
       createdIds.add(summaryId);
     } else if (!command.getBody().isBlank()) {
       createdIds.add(emitComment(createComment(command.getBody(), revision)));
@@ -78,14 +70,15 @@ final class CommentHandler {
     }
 
     if (votes) {
-      ReviewWriter writer = ReviewWriter.open(context, review);
-      writer.castVote(
+      Vote vote =
           Vote.newBuilder()
+              .setUser(actor)
               .setVerdict(command.getVerdict())
               .setRevision(revision)
               .setBaseId(command.getBaseId())
-              .setSummaryId(summaryId));
-      writer.commit().addAllCreatedIds(createdIds);
+              .setSummaryId(summaryId)
+              .build();
+      castVote(command, vote).addAllCreatedIds(createdIds);
     } else {
       ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
     }
@@ -131,6 +124,63 @@ final class CommentHandler {
             .setStamp(WriteStamps.create(context));
     ReviewEmitter.emit(
         context, review.getNumber(), ReviewChange.newBuilder().setResolution(resolution));
+  }
+
+  private long addSummary(PublishComments command, int revision) {
+    long draftKey =
+        PublishedDrafts.computeSummaryKey(
+            command.getDraftId(), command.getVerdict(), revision, command.getBody());
+    Optional<Long> publishedId = findPublished(draftKey);
+    // A vote that was replaced or dismissed is cast anew, so it needs a summary of its own.
+    return publishedId
+        .filter(id -> command.getVerdict() == Verdict.NO_VERDICT || isCurrentVote(id))
+        .orElseGet(() ->
+            emitComment(
+                createComment(command.getBody(), revision)
+                    .setKind(Comment.Kind.SUMMARY)
+                    .setDraftKey(publishedId.isPresent() ? 0 : draftKey)
+                    .setVerdict(command.getVerdict())));
+  }
+
+  private boolean isCurrentVote(long summaryId) {
+    return review.getVotesList().stream().anyMatch(vote -> vote.getSummaryId() == summaryId);
+  }
+
+  private ReviewResult.Builder castVote(PublishComments command, Vote vote) {
+    Reviews.requireOpen(review);
+    if (Reviews.findVote(review, actor.getId()).isEmpty()) {
+      ReviewLimits.checkCount("voters", review.getVotesCount() + 1, ReviewLimits.MAX_VOTER_COUNT);
+    }
+    boolean isForwarded = !context.writerSite().equals(context.site());
+    boolean hasUnknownTime = command.getVoteLogicalTime() == QueuedVotes.UNKNOWN_TIME;
+    LatestVote.Builder latest =
+        LatestVote.newBuilder()
+            .setUserId(actor.getId())
+            .setLogicalTime(
+                hasUnknownTime || (isForwarded && command.getVoteLogicalTime() != 0)
+                    ? command.getVoteLogicalTime()
+                    : context.logicalTime());
+    if (command.getQueue()) {
+      ReviewEmitter.emitVote(context, review.getNumber(), latest.setQueued(vote));
+      if (hasUnknownTime) {
+        ReceivedVotes.notifyVoter(context, review.getNumber(), vote);
+      }
+      return ReviewWriter.addResult(context, review).setVoteQueued(true);
+    }
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    // A forwarded vote can spend a whole cut in the network.
+    if (!isCurrentVote(vote.getSummaryId())
+        && latest.getLogicalTime()
+            < QueuedVotes.getLatest(context.view().tables(), review.getNumber(), actor.getId())
+                .getLogicalTime()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s has a later vote on review #%d; vote again to replace it"
+              .formatted(actor.getLogin(), review.getNumber()));
+    }
+    ReviewEmitter.emitVote(context, review.getNumber(), latest);
+    writer.castVote(vote);
+    return writer.commit();
   }
 
   private void checkLimits(PublishComments command) {

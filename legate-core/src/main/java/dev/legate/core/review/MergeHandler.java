@@ -26,7 +26,9 @@ final class MergeHandler {
           "review #%d is owned by %s".formatted(review.getNumber(), view.getOwner(review)));
     }
     // The tally was computed from this version and this target tip, outside the state machine.
-    if (review.getVersion() != merge.getExpectedVersion()) {
+    if (review.getVersion() != merge.getExpectedVersion()
+        || !QueuedVotes.listSummaryIds(context.view(), review.getNumber())
+            .equals(merge.getQueuedSummaryIdsList())) {
       throw new RefusedException(
           Code.CONFLICT, "review #%d changed during the merge".formatted(review.getNumber()));
     }

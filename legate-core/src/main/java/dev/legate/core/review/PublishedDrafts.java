@@ -6,6 +6,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.Verdict;
 import java.util.Optional;
@@ -15,12 +16,19 @@ import java.util.Optional;
  * it again adds nothing, and an edit made after an unanswered attempt is not lost.
  */
 public record PublishedDrafts(Tables tables, int number, long userId) {
-  static long computeKey(NewComment comment) {
+  public static long computeKey(NewComment comment) {
     return hashText(comment.getDraftId(), comment.getBody());
   }
 
   static long computeSummaryKey(long draftId, Verdict verdict, int revision, String body) {
     return hashText(draftId, verdict + " " + revision + " " + body);
+  }
+
+  /** Returns whether {@code summary} published the summary of {@code batch}. */
+  public static boolean isSummaryOf(Comment summary, PublishComments batch) {
+    return summary.getDraftKey()
+        == computeSummaryKey(
+            batch.getDraftId(), batch.getVerdict(), batch.getRevision(), batch.getBody());
   }
 
   private static long hashText(long draftId, String text) {
@@ -32,12 +40,13 @@ public record PublishedDrafts(Tables tables, int number, long userId) {
 
   static void addComment(MutableTables tables, Comment comment) {
     if (comment.getDraftKey() != 0) {
-      tables.put(
-          ReviewTables.PUBLISHED_DRAFTS,
+      Key key =
           Key.of(comment.getReviewNumber())
               .add(comment.getAuthor().getId())
-              .add(comment.getDraftKey()),
-          comment.getId());
+              .add(comment.getDraftKey());
+      // Two sites can publish one draft during a cut, and they apply the records in either order.
+      long otherId = tables.find(ReviewTables.PUBLISHED_DRAFTS, key).orElse(0L);
+      tables.put(ReviewTables.PUBLISHED_DRAFTS, key, Math.max(otherId, comment.getId()));
     }
   }
 

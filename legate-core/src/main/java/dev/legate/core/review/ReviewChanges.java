@@ -74,6 +74,7 @@ final class ReviewChanges {
               change.getAttention().getUser().getId(),
               change.getAttention(),
               Attention::getStamp);
+      case LATEST_VOTE -> QueuedVotes.applyLatest(tables, number, change.getLatestVote());
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case ASSET -> ReleaseAssets.applyAsset(tables, change.getAsset());

@@ -9,6 +9,7 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Verdict;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.Optional;
 /**
  * Keeps the reviews and comments of a retired site that returned, as changes of the primary.
  *
- * <p>The site was fenced, so nothing that could permit a merge is kept: no vote, status, merge or
- * request to merge when ready.
+ * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, status, merge
+ * or request to merge when ready.
  */
 final class ReviewRescue {
   private final CommandContext context;
@@ -37,6 +38,11 @@ final class ReviewRescue {
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION, RELEASE, ASSET ->
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
+      case LATEST_VOTE -> {
+        if (change.getLatestVote().getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
+          ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
+        }
+      }
       case ATTENTION,
           STATUS,
           AUTO_MERGE,

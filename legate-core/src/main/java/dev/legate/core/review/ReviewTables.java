@@ -5,6 +5,7 @@ import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.Review;
@@ -33,6 +34,14 @@ final class ReviewTables {
 
   /** (number, author ID, draft key); the value is the ID of the comment. */
   static final Table<Long> PUBLISHED_DRAFTS = Table.ofLongs(0x2e);
+
+  /** (number, user ID). */
+  static final Table<LatestVote> LATEST_VOTES = Table.ofMessages(0x32, LatestVote.parser());
+
+  /**
+   * The rows of {@link #LATEST_VOTES} that have a queued vote. Each read of a review lists them.
+   */
+  static final Table<LatestVote> QUEUED_VOTES = Table.ofMessages(0x33, LatestVote.parser());
 
   /** (number, thread ID). */
   static final Table<ThreadSummary> THREADS = Table.ofMessages(0x2b, ThreadSummary.parser());

@@ -18,6 +18,8 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -54,8 +56,11 @@ public final class ReviewView {
     return project;
   }
 
+  /** Returns the owner's version of the review, with the votes that other sites have queued. */
   public Optional<Review> findReview(int number) {
-    return tables.find(ReviewTables.REVIEWS, Key.of(number));
+    return tables
+        .find(ReviewTables.REVIEWS, Key.of(number))
+        .map(stored -> QueuedVotes.addVotes(tables, stored));
   }
 
   /** Returns the review, or refuses with {@code NOT_FOUND}. */
@@ -68,6 +73,20 @@ public final class ReviewView {
   /** Returns the site that holds the review's lease. */
   public String getOwner(Review review) {
     return project.leases().getOwner(Reviews.getScope(review));
+  }
+
+  /** Returns whether this site has a queued vote of the user that it has yet to deliver. */
+  public boolean hasUndeliveredVote(Review review, long userId) {
+    String peer = project.isPrimary() ? getOwner(review) : project.state().getPrimary();
+    Vote queued = QueuedVotes.getLatest(tables, review.getNumber(), userId).getQueued();
+    return findComment(queued.getSummaryId())
+        .map(Comment::getCreated)
+        .filter(stamp -> stamp.getSite().equals(project.site()) && !peer.equals(project.site()))
+        .filter(stamp ->
+            stamp.getSequence()
+                > VersionVectors.getSequence(
+                    project.log().getOutbox(peer).getAcknowledged(), stamp.getSite()))
+        .isPresent();
   }
 
   /** Visits reviews in the order of creation until the visitor returns false. */

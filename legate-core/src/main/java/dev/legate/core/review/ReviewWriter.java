@@ -6,6 +6,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -162,15 +163,8 @@ final class ReviewWriter {
     }
   }
 
-  /** Replaces the actor's vote and makes the actor a reviewer. */
-  void castVote(Vote.Builder vote) {
-    Reviews.requireOpen(review);
-    List<Vote> others = listVotesExcept(actor.getId());
-    review.clearVotes().addAllVotes(others).addVotes(vote.setUser(actor));
-    ReviewLimits.checkCount("voters", review.getVotesCount(), ReviewLimits.MAX_VOTER_COUNT);
-    if (findReviewerIndex(actor) < 0) {
-      review.addReviewers(actor);
-    }
+  void castVote(Vote vote) {
+    Reviews.putVote(review, vote);
   }
 
   void cancelAutoMerges() {
@@ -358,16 +352,13 @@ final class ReviewWriter {
 
   private void dismissVote(long voterId) {
     Reviews.requireOpen(review);
-    review.getVotesList().stream()
-        .map(Vote::getUser)
-        .filter(voter -> voter.getId() == voterId)
-        .forEach(voter -> addEvent(Kind.VOTE_DISMISSED, voter.getLogin()));
-    List<Vote> others = listVotesExcept(voterId);
-    review.clearVotes().addAllVotes(others);
-  }
-
-  private List<Vote> listVotesExcept(long userId) {
-    return review.getVotesList().stream().filter(vote -> vote.getUser().getId() != userId).toList();
+    Reviews.findVote(review, voterId)
+        .ifPresent(vote -> addEvent(Kind.VOTE_DISMISSED, vote.getUser().getLogin()));
+    Reviews.removeVote(review, voterId);
+    LatestVote latest = QueuedVotes.getLatest(context.view().tables(), review.getNumber(), voterId);
+    if (latest.hasQueued()) {
+      ReviewEmitter.emitVote(context, review.getNumber(), latest.toBuilder().clearQueued());
+    }
   }
 
   private void editLabels(ReviewEdit edit) {

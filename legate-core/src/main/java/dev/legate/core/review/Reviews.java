@@ -12,6 +12,7 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.ref.RefNames;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Properties and names that follow from a review. */
 public final class Reviews {
@@ -58,6 +59,27 @@ public final class Reviews {
             .map(Vote::getUser)
             .toList();
     return review.getReviewersList().stream().filter(user -> !voters.contains(user)).toList();
+  }
+
+  public static Optional<Vote> findVote(ReviewOrBuilder review, long userId) {
+    return review.getVotesList().stream()
+        .filter(vote -> vote.getUser().getId() == userId)
+        .findFirst();
+  }
+
+  /** Replaces the vote of the same user, and makes that user a reviewer. */
+  static void putVote(Review.Builder review, Vote vote) {
+    long userId = vote.getUser().getId();
+    removeVote(review, userId);
+    review.addVotes(vote);
+    if (review.getReviewersList().stream().noneMatch(user -> user.getId() == userId)) {
+      review.addReviewers(vote.getUser());
+    }
+  }
+
+  static void removeVote(Review.Builder review, long userId) {
+    findVote(review, userId)
+        .ifPresent(vote -> review.removeVotes(review.getVotesList().indexOf(vote)));
   }
 
   public static String formatHeadRef(int number) {

@@ -18,6 +18,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.review.MissedStatuses;
+import dev.legate.core.review.ReceivedVotes;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import java.util.List;
@@ -132,7 +133,10 @@ public final class RecordReceiver {
         && view.findSite(view.site()).filter(site -> !site.getRetired()).isPresent()
         && record.getChangesList().stream()
             .anyMatch(change ->
-                change.hasLeaseRecalled() || change.hasSite() || MissedStatuses.isMerge(change));
+                change.hasLeaseRecalled()
+                    || change.hasSite()
+                    || MissedStatuses.isMerge(change)
+                    || ReceivedVotes.needsResponse(view.site(), change));
   }
 
   /** Answers the record in the commit that applies it, so that no answer is forgotten. */
@@ -143,6 +147,7 @@ public final class RecordReceiver {
 
   /** The part of a response that is due when {@code changes} apply, early or in their stream. */
   public static void respondToChanges(CommandContext response, List<Change> changes) {
+    ReceivedVotes.respondToChanges(response, changes);
     Leases.answerRecalls(response, changes);
     MissedStatuses.flagMerges(response, changes);
   }

@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Comment;
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.core.review.ReviewCommands.BEN;
 import static dev.legate.core.review.ReviewCommands.buildBranchPush;
 import static dev.legate.core.review.ReviewCommands.buildCommand;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
@@ -57,7 +56,6 @@ class PublishedDraftsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-equal-vote-not-listed.md", message = "APPROVE")
   void listsVoteThatEqualsReplacedVote() {
     bangalore.accept(ReviewCommands.buildVote(BEN, number, Verdict.REQUEST_CHANGES));
 

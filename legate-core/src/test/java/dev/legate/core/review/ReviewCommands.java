@@ -37,6 +37,11 @@ final class ReviewCommands {
     return buildCommand(user, number, command -> command.getPublishBuilder().setVerdict(verdict));
   }
 
+  static Command.Builder buildQueuedVote(ReviewUser user, int number, Verdict verdict) {
+    return buildCommand(
+        user, number, command -> command.getPublishBuilder().setVerdict(verdict).setQueue(true));
+  }
+
   static Command.Builder buildInlineComment(ReviewUser user, int number, String body) {
     return buildCommand(
         user,
@@ -78,6 +83,7 @@ final class ReviewCommands {
     CommitMerge.Builder merge =
         CommitMerge.newBuilder()
             .setExpectedVersion(new ReviewView(site.view()).getReview(number).getVersion())
+            .addAllQueuedSummaryIds(QueuedVotes.listSummaryIds(site.view(), number))
             .setOldTargetId(site.view().refs().getObjectId("refs/heads/main"))
             .setNewTargetId(TestSite.formatId(1_000_000 + number))
             .setTally(VoteTally.newBuilder().addApprovers(BEN));

@@ -75,7 +75,7 @@ class ReviewConvergenceTest {
     Comment comment =
         comments.isEmpty() ? Comment.getDefaultInstance() : chooseItem(random, comments);
     boolean flag = random.nextBoolean();
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(16)) {
       case 0 ->
           ReviewCommands.buildBranchPush(
               site, site.name + "/work", random.nextInt(5) == 0 ? 0 : commit);
@@ -144,6 +144,12 @@ class ReviewConvergenceTest {
               : Command.newBuilder()
                   .setReleaseScope(
                       flag ? Scopes.ofReview(number) : Reviews.getScope(reviews.getReview(number)));
+      case 14 ->
+          ReviewCommands.buildQueuedVote(
+              user, number, flag ? Verdict.APPROVE : Verdict.REQUEST_CHANGES);
+      case 15 ->
+          ReviewCommands.buildEdit(
+              number, ReviewEdit.newBuilder().setDismissedVoterId(user.getId()));
       default -> ReviewCommands.buildInlineComment(user, number, "Comment " + commit);
     };
   }

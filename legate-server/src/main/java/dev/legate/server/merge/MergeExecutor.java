@@ -22,6 +22,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.QueuedVotes;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
@@ -182,6 +183,8 @@ public final class MergeExecutor {
         CommitMerge.Builder merge =
             CommitMerge.newBuilder()
                 .setExpectedVersion(review.getVersion())
+                .addAllQueuedSummaryIds(
+                    QueuedVotes.listSummaryIds(snapshot.project(), review.getNumber()))
                 .setOldTargetId(oldTip.name())
                 .setNewTargetId(newTip.name())
                 .setTally(check.tally())

@@ -128,6 +128,7 @@ public final class LegateNode implements AutoCloseable {
                 diffs,
                 admission,
                 scheduler,
+                clock,
                 meters));
     GitModule git =
         new GitModule(

@@ -37,6 +37,7 @@ import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Clock;
 
 /** Wires reviews, merges and review search. */
 public final class ReviewModule implements AutoCloseable {
@@ -61,13 +62,14 @@ public final class ReviewModule implements AutoCloseable {
       DiffService diffs,
       Admission admission,
       Scheduler scheduler,
+      Clock clock,
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
     VoteQueue voteQueue =
         new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
-    voteQueueWorker = new VoteQueueWorker(cluster, federation, voteQueue, scheduler, meters);
-    services = ReviewServices.create(store, federation, users, diffs, voteQueue);
+    voteQueueWorker = new VoteQueueWorker(cluster, voteQueue, scheduler, meters);
+    services = ReviewServices.create(store, federation, users, diffs, voteQueue, clock);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
     MergeExecutor executor =
         new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker, admission);

@@ -58,6 +58,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
       case STATUS -> Stream.of(describeStatus(change.getStatus()));
       case RESOLUTION,
           ATTENTION,
+          LATEST_VOTE,
           AUTO_MERGE,
           QUEUE_ENTRY,
           PURGED_REVISION,

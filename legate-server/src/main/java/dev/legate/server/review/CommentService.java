@@ -3,7 +3,6 @@ package dev.legate.server.review;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.EditComment;
@@ -13,12 +12,15 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
+import java.time.Clock;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Publishes and edits comments and votes. All but a vote work at any site during a cut. */
@@ -28,13 +30,16 @@ public final class CommentService {
   private final CommentAnchors anchors;
   private final DraftService drafts;
   private final VoteQueue voteQueue;
+  private final Clock clock;
 
   public CommentService(
       ReviewStore store,
       ReviewUsers users,
       CommentAnchors anchors,
       DraftService drafts,
-      VoteQueue voteQueue) {
+      VoteQueue voteQueue,
+      Clock clock) {
+    this.clock = clock;
     this.voteQueue = voteQueue;
     this.store = store;
     this.users = users;
@@ -43,8 +48,8 @@ public final class CommentService {
   }
 
   /**
-   * Publishes all of {@code batch} or none of it. A vote that cannot reach the review's owner, or
-   * gets no answer, is kept, with its comments, as the user's draft.
+   * Publishes all of {@code batch} or none of it. A vote that gets no answer from the review's
+   * owner is kept, with its comments, as the user's draft.
    *
    * @return the new comments, the summary or general comment first
    */
@@ -61,52 +66,65 @@ public final class CommentService {
     PublishComments prepared =
         store.read(
             access.projectId(), snapshot -> prepareBatch(snapshot, access, number, identified));
-    CommandResult result;
+    ReviewResult result;
     try {
-      if (votes) {
-        // An earlier vote of this user must not arrive after this one.
-        voteQueue.sendVotes(access.projectId(), number);
-      }
       result =
-          store.execute(
-              access, ReviewCommand.newBuilder().setNumber(number).setPublish(prepared), requestId);
+          votes
+              ? castVote(access, number, prepared, mayQueue, requestId)
+              : executeBatch(access, number, prepared, requestId);
     } catch (RefusedException e) {
       if (e.getCode() != Code.SITE_DISCONNECTED) {
         throw e;
-      }
-      drafts.saveBatch(access, number, prepared, /* requestId= */ "");
-      if (votes && mayQueue) {
-        drafts.markQueued(access, number, prepared);
-        voteQueue.addVote(access, number);
-        return List.of();
       }
       throw new RefusedException(
           e.getRefusal().toBuilder()
               .setMessage(
                   e.getMessage()
                       + (votes
-                          ? "; the vote was saved as your draft"
+                          ? "; to queue the vote, use the review's page or `legate review`"
                           : "; your drafts may have reached it with your earlier vote, so they stay saved until the link returns"))
               .build());
     } catch (OutcomeUnknownException e) {
       throw votes ? keepUnconfirmed(access, number, prepared, e) : e;
     }
+    List<Comment> published =
+        store.readResult(
+            access.projectId(),
+            snapshot ->
+                result.getCreatedIdsList().stream()
+                    .map(id -> snapshot.reviews().findComment(id).orElseThrow())
+                    .toList());
     if (votes || prepared.getSummary()) {
-      drafts.removePublished(access, number, prepared);
+      drafts.removePublished(access, number, prepared, published);
     }
-    return store.readResult(
-        access.projectId(),
-        snapshot ->
-            result.getReviews(0).getCreatedIdsList().stream()
-                .map(id -> snapshot.reviews().findComment(id).orElseThrow())
-                .toList());
+    return result.getVoteQueued() ? List.of() : published;
+  }
+
+  private ReviewResult castVote(
+      ProjectAccess access, int number, PublishComments vote, boolean mayQueue, String requestId) {
+    voteQueue.sendVotes(access.projectId(), number);
+    try {
+      return executeBatch(access, number, vote, requestId);
+    } catch (RefusedException e) {
+      if (e.getCode() != Code.SITE_DISCONNECTED || !mayQueue) {
+        throw e;
+      }
+      return executeBatch(access, number, vote.toBuilder().setQueue(true).build(), requestId);
+    }
+  }
+
+  private ReviewResult executeBatch(
+      ProjectAccess access, int number, PublishComments batch, String requestId) {
+    return store
+        .execute(access, ReviewCommand.newBuilder().setNumber(number).setPublish(batch), requestId)
+        .getReviews(0);
   }
 
   /**
    * Publishes the user's draft comments with a summary.
    *
    * @param revision the revision that the user reviewed, or 0 for the current one
-   * @param mayQueue whether a vote may wait in the {@link VoteQueue} instead of being refused
+   * @param mayQueue whether a vote is queued, instead of refused, if the owner is disconnected
    * @return the new comments, or none if the vote was queued
    */
   @CanIgnoreReturnValue
@@ -200,6 +218,10 @@ public final class CommentService {
     PublishComments.Builder prepared =
         batch.toBuilder()
             .setRevision(revision)
+            .setVoteLogicalTime(
+                Math.max(
+                    snapshot.project().log().state().getLogicalTime(),
+                    TimeUnit.MILLISECONDS.toMicros(clock.millis())))
             .setBaseId(
                 anchors.getBaseId(
                     snapshot, review, snapshot.reviews().getRevision(review, revision)));

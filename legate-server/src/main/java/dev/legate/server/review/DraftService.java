@@ -7,6 +7,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
@@ -111,7 +112,29 @@ public final class DraftService {
   }
 
   public void discardDraft(ProjectAccess access, int number, String requestId) {
-    updateDraft(access, number, requestId, ReviewDraft.Builder::clear);
+    boolean hasUndeliveredVote =
+        store.read(
+            access.projectId(),
+            snapshot ->
+                snapshot
+                    .reviews()
+                    .findReview(number)
+                    .filter(review ->
+                        snapshot.reviews().hasUndeliveredVote(review, access.principal().id()))
+                    .isPresent());
+    updateDraft(
+        access,
+        number,
+        requestId,
+        draft -> {
+          // The user can only mean the vote, and must not take it for withdrawn.
+          if (hasUndeliveredVote && draft.getBody().isEmpty() && draft.getCommentsCount() == 0) {
+            throw new RefusedException(
+                Code.INVALID,
+                "your queued vote is published and is not a draft; vote again to replace it");
+          }
+          draft.clear();
+        });
   }
 
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
@@ -123,24 +146,22 @@ public final class DraftService {
         number,
         requestId,
         draft -> {
+          if (draft.hasQueuedVote()) {
+            throw new RefusedException(
+                Code.UNAVAILABLE, "your queued vote is being published; try again");
+          }
+          if (batch.getUnconfirmed() && !draft.getBody().isEmpty() && !hasSummary(draft, batch)) {
+            throw new RefusedException(Code.INVALID, "your draft has another summary");
+          }
           draft
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
               .setRevision(batch.getRevision())
               .setDraftId(identified.getDraftId())
-              .clearQueuedVote()
               .setUnconfirmed(draft.getUnconfirmed() || batch.getUnconfirmed())
               .addAllComments(
                   subtractComments(identified.getCommentsList(), draft.getCommentsList()));
         });
-  }
-
-  /** Marks {@code vote}, which {@link #saveBatch} has saved, for {@link VoteQueue}. */
-  void markQueued(ProjectAccess access, int number, PublishComments vote) {
-    PublishComments.Builder queued = vote.toBuilder().clearComments();
-    vote.getCommentsList()
-        .forEach(comment -> queued.addCommentsBuilder().setDraftId(comment.getDraftId()));
-    updateDraft(access, number, /* requestId= */ "", draft -> draft.setQueuedVote(queued));
   }
 
   /** Returns the write that turns a queued vote back into an ordinary draft. */
@@ -155,8 +176,17 @@ public final class DraftService {
         .build();
   }
 
-  /** Removes what {@code batch} published, and keeps what the user has drafted besides. */
-  void removePublished(ProjectAccess access, int number, PublishComments batch) {
+  /**
+   * Removes the parts of {@code batch} that are in {@code published}, whose first comment is the
+   * summary. The result of a repeated request lacks what the user has drafted since.
+   */
+  void removePublished(
+      ProjectAccess access, int number, PublishComments batch, List<Comment> published) {
+    Set<Long> draftKeys = published.stream().map(Comment::getDraftKey).collect(Collectors.toSet());
+    List<NewComment> publishedComments =
+        batch.getCommentsList().stream()
+            .filter(comment -> draftKeys.contains(PublishedDrafts.computeKey(comment)))
+            .toList();
     try {
       updateDraft(
           access,
@@ -164,15 +194,9 @@ public final class DraftService {
           /* requestId= */ "",
           draft -> {
             List<NewComment> remaining =
-                subtractComments(draft.getCommentsList(), batch.getCommentsList());
-            boolean hasSummary =
-                (draft.getDraftId() != 0 && batch.getDraftId() == draft.getDraftId())
-                    || batch.getBody().equals(draft.getBody());
-            if (batch.getVerdict() != Verdict.NO_VERDICT
-                || (hasSummary && draft.getVerdict() == Verdict.NO_VERDICT)) {
-              draft.clear();
-            } else if (hasSummary) {
-              draft.clearBody();
+                subtractComments(draft.getCommentsList(), publishedComments);
+            if (PublishedDrafts.isSummaryOf(published.getFirst(), batch)) {
+              removeSummary(draft, batch);
             }
             draft.clearComments().addAllComments(remaining);
           });
@@ -184,6 +208,23 @@ public final class DraftService {
           number,
           e);
     }
+  }
+
+  private static void removeSummary(ReviewDraft.Builder draft, PublishComments published) {
+    if (published.getVerdict() != Verdict.NO_VERDICT) {
+      draft.clearVerdict();
+    }
+    if (hasSummary(draft, published)) {
+      draft.clearBody();
+    }
+    if (draft.getVerdict() == Verdict.NO_VERDICT && draft.getBody().isEmpty()) {
+      draft.clear();
+    }
+  }
+
+  private static boolean hasSummary(ReviewDraftOrBuilder draft, PublishComments batch) {
+    return (draft.getDraftId() != 0 && batch.getDraftId() == draft.getDraftId())
+        || batch.getBody().equals(draft.getBody());
   }
 
   private void updateDraft(

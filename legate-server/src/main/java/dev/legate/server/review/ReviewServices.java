@@ -2,6 +2,7 @@ package dev.legate.server.review;
 
 import dev.legate.federation.Federation;
 import dev.legate.server.diff.DiffService;
+import java.time.Clock;
 
 /** The services of this package, for the adapters that use most of them. */
 public record ReviewServices(
@@ -22,7 +23,8 @@ public record ReviewServices(
       Federation federation,
       ReviewUsers users,
       DiffService diffs,
-      VoteQueue voteQueue) {
+      VoteQueue voteQueue,
+      Clock clock) {
     RevisionRanges ranges = new RevisionRanges();
     CommentAnchors anchors = new CommentAnchors(ranges, diffs);
     DraftService drafts = new DraftService(store, anchors);
@@ -34,7 +36,7 @@ public record ReviewServices(
         diffs,
         anchors,
         new ReviewService(store, users),
-        new CommentService(store, users, anchors, drafts, voteQueue),
+        new CommentService(store, users, anchors, drafts, voteQueue, clock),
         drafts,
         new SuggestionService(store, users, anchors),
         new StatusService(store));

@@ -5,7 +5,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
@@ -13,7 +12,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.NewComment;
@@ -23,21 +21,20 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.review.QueuedVotes;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.Permission;
-import dev.legate.server.auth.ProjectAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * Votes that wait for the link to their review's owner. The vote itself is in its user's draft; the
- * site's catalog has only an index, so that no projects are scanned.
+ * Publishes, as {@link QueuedVotes}, the votes that format 4 queued in their users' drafts. The
+ * site's catalog has an index of them, so that no projects are scanned.
  */
 public final class VoteQueue {
   private static final String KEY_PREFIX = "queued-vote/";
@@ -77,24 +74,18 @@ public final class VoteQueue {
     }
   }
 
-  void addVote(ProjectAccess access, int number) {
-    ByteString version = ByteString.copyFromUtf8(UUID.randomUUID().toString());
-    QueuedVote vote = new QueuedVote(access.projectId(), number, access.principal().id(), version);
-    catalog.writeLocal(List.of(newIndexMutation(vote).setValue(version).build()));
-  }
-
   List<QueuedVote> listAllVotes() {
     return listVotes(catalog.local(), "");
   }
 
   /** Publishes the vote, or tells its user why not. Throws if a later attempt can succeed. */
   void sendVote(QueuedVote vote) {
-    Optional<Project> project =
-        catalog
-            .view()
-            .findProject(vote.projectId())
-            .filter(found -> found.getLifecycle() == Project.Lifecycle.ACTIVE);
+    Optional<Project> project = catalog.view().findProject(vote.projectId());
     if (project.isPresent()) {
+      // The project may be unarchived or restored.
+      if (project.get().getLifecycle() != Project.Lifecycle.ACTIVE) {
+        return;
+      }
       ReviewDraft draft =
           store.read(
               vote.projectId(),
@@ -106,7 +97,7 @@ public final class VoteQueue {
     try {
       catalog.writeLocal(List.of(newIndexMutation(vote).setExpectedValue(vote.version()).build()));
     } catch (RefusedException e) {
-      // Another node has sent the same vote, or its user has queued another.
+      // Another node has sent the same vote.
       if (e.getCode() != Code.CONFLICT) {
         throw e;
       }
@@ -120,6 +111,8 @@ public final class VoteQueue {
         queued.getCommentsList().stream().map(NewComment::getDraftId).collect(Collectors.toSet());
     PublishComments.Builder batch =
         queued.toBuilder()
+            .setQueue(true)
+            .setVoteLogicalTime(QueuedVotes.UNKNOWN_TIME)
             .clearComments()
             .addAllComments(
                 Iterables.filter(
@@ -129,16 +122,7 @@ public final class VoteQueue {
           || !users.hasPermission(project, vote.userId(), Permission.READ)) {
         throw new RefusedException(Code.FORBIDDEN, "you had lost access to the project");
       }
-      int revision =
-          executeCommand(vote, ReviewCommand.newBuilder().setPublish(batch))
-              .getReviews(0)
-              .getRevision();
-      if (revision != queued.getRevision()) {
-        notifyVoter(
-            vote,
-            "your queued vote is for revision %d, but the review has revision %d"
-                .formatted(queued.getRevision(), revision));
-      }
+      executeCommand(vote, ReviewCommand.newBuilder().setPublish(batch));
     } catch (RefusedException e) {
       if (!PERMANENT_CODES.contains(e.getCode())) {
         throw e;
@@ -165,9 +149,8 @@ public final class VoteQueue {
                 Attention.newBuilder().setUser(voter).setRequired(true).setReason(reason)));
   }
 
-  @CanIgnoreReturnValue
-  private CommandResult executeCommand(QueuedVote vote, ReviewCommand.Builder command) {
-    return requireAccepted(
+  private void executeCommand(QueuedVote vote, ReviewCommand.Builder command) {
+    requireAccepted(
         federation.execute(
             Command.newBuilder()
                 .setProjectId(vote.projectId())

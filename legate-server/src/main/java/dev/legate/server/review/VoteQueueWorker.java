@@ -1,10 +1,7 @@
 package dev.legate.server.review;
 
-import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.FailureIsolator;
-import dev.legate.core.review.ReviewView;
-import dev.legate.federation.Federation;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,24 +10,18 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Sends the queued votes of the shards that this node leads, once their owners are reachable. */
+/** Empties the {@link VoteQueue} of the shards that this node leads. */
 public final class VoteQueueWorker implements AutoCloseable {
   private static final int MAX_CONCURRENT_VOTE_COUNT = 16;
 
   private final SiteCluster cluster;
-  private final Federation federation;
   private final VoteQueue queue;
   private final FailureIsolator isolator;
   private final PeriodicTask worker;
 
   public VoteQueueWorker(
-      SiteCluster cluster,
-      Federation federation,
-      VoteQueue queue,
-      Scheduler scheduler,
-      MeterRegistry meters) {
+      SiteCluster cluster, VoteQueue queue, Scheduler scheduler, MeterRegistry meters) {
     this.cluster = cluster;
-    this.federation = federation;
     this.queue = queue;
     this.worker = scheduler.createWorker("vote-queue", Duration.ofSeconds(1), this::sendVotes);
     this.isolator = new FailureIsolator("vote_queue", meters);
@@ -61,19 +52,8 @@ public final class VoteQueueWorker implements AutoCloseable {
   }
 
   private void sendIfDue(VoteQueue.QueuedVote vote) {
-    if (cluster.isLeader(cluster.locate(vote.projectId()).shardId())
-        && !isOwnerDisconnected(vote)) {
+    if (cluster.isLeader(cluster.locate(vote.projectId()).shardId())) {
       queue.sendVote(vote);
-    }
-  }
-
-  private boolean isOwnerDisconnected(VoteQueue.QueuedVote vote) {
-    try (ProjectHandle project = cluster.readStale(vote.projectId())) {
-      ReviewView reviews = new ReviewView(project.view());
-      return reviews
-          .findReview(vote.number())
-          .filter(review -> !federation.isConnected(reviews.getOwner(review)))
-          .isPresent();
     }
   }
 }

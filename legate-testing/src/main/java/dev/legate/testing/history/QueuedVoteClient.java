@@ -26,9 +26,7 @@ final class QueuedVoteClient {
     this.reviews = reviews;
   }
 
-  /**
-   * A queued vote is not part of the backlog. {@link ReviewCheck} reports one that never arrives.
-   */
+  /** {@link ReviewCheck} reports a queued vote that never arrives. */
   static void awaitDelivery(Workspace workspace, Recorder recorder) {
     RestClient api = workspace.cluster().primary().api(workspace.author());
     List<BooleanSupplier> pendingConditions = new ArrayList<>();

@@ -17,6 +17,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.QueuedVotes;
 import dev.legate.core.review.Reviews;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -89,6 +90,7 @@ final class Commands {
   static CommitMerge.Builder createMerge(ProjectView view, Review review, String newTargetId) {
     return CommitMerge.newBuilder()
         .setExpectedVersion(review.getVersion())
+        .addAllQueuedSummaryIds(QueuedVotes.listSummaryIds(view, review.getNumber()))
         .setOldTargetId(view.refs().getObjectId(Reviews.getTargetRef(review)))
         .setNewTargetId(newTargetId)
         .setTally(

@@ -174,7 +174,11 @@ final class Workload {
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
     return switch (random.nextInt(12)) {
       case 0 -> command.setEdit(ReviewEdit.newBuilder().setClosed(random.nextBoolean()));
-      case 1 -> command.setPublish(PublishComments.newBuilder().setVerdict(Verdict.APPROVE));
+      case 1 ->
+          command.setPublish(
+              PublishComments.newBuilder()
+                  .setVerdict(Verdict.APPROVE)
+                  .setQueue(random.nextBoolean()));
       case 2 ->
           command.setAddStatus(
               CommitStatus.newBuilder()

@@ -1,15 +1,14 @@
 package dev.legate.testing.review;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.legate.testing.cluster.TestUser;
-import dev.legate.cli.client.RestResponse;
-import dev.legate.cli.client.RestClient;
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +48,13 @@ class QueuedVoteTest {
     fixture.cluster.healLink();
 
     fixture.awaitText(approved, "state", "merged");
-    fixture.awaitText(closed, "attention", "your queued vote was refused");
+    fixture.awaitText(closed, "attention", "your queued vote arrived after the review was closed");
     fixture.awaitText(revised, "attention", "your queued vote is for revision 1");
     assertRefused(fixture.tryMerge(fixture.replica, vetoed, Map.of()), 405, "requested changes");
     assertRefused(fixture.tryMerge(fixture.replica, revised, Map.of()), 405, "0 of 1");
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-queued-vote-erased.md", message = "Also a typo")
   void refusedOrSecondVoteKeepsQueuedVote() {
     int number = openReviewAndCutLink();
     queueVote(fixture.ben, number, "REQUEST_CHANGES", "This drops a table");
@@ -80,7 +78,6 @@ class QueuedVoteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-queued-vote-replaces-later-vote.md", message = "405")
   void queuedApprovalKeepsLaterVetoAtOwner() {
     int number = openReviewAndCutLink();
     queueVote(fixture.ben, number, "APPROVE", "Earlier");
@@ -93,7 +90,6 @@ class QueuedVoteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-queued-vote-replaces-later-vote.md", message = "202")
   void repeatOfQueuedVoteHasNoEffect() {
     int number = openReviewAndCutLink();
     Map<String, ?> approval = Map.of("event", "APPROVE", "queue", true);
@@ -109,7 +105,6 @@ class QueuedVoteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archiving-drops-queued-vote.md", message = "Do not merge")
   void archivingKeepsQueuedVeto() {
     int number = openReviewAndCutLink();
     queueVote(fixture.ben, number, "REQUEST_CHANGES", "Do not merge");
@@ -117,7 +112,11 @@ class QueuedVoteTest {
     api.patch(fixture.project.apiPath(""), Map.of("archived", true));
 
     healLink();
-    waitUntil("the end of the archiving", () -> api.send("PATCH", fixture.project.apiPath(""), Map.of("archived", false)).status() == 200);
+    waitUntil(
+        "the end of the archiving",
+        () ->
+            api.send("PATCH", fixture.project.apiPath(""), Map.of("archived", false)).status()
+                == 200);
     fixture.cluster.awaitConvergence();
 
     assertThat(listSummaries(number, "/body")).containsExactly("Do not merge");
@@ -125,7 +124,6 @@ class QueuedVoteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-queued-vote-not-pending.md", message = "review.approved")
   void queuedVoteIsPendingWriteOfItsCredential() {
     int number = openReviewAndCutLink();
     fixture
@@ -150,7 +148,6 @@ class QueuedVoteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-repeated-publish-deletes-drafts.md", message = "Second")
   void repeatedPublicationKeepsLaterDrafts() {
     int number = openReview("change");
     fixture.cluster.awaitConvergence();
@@ -191,7 +188,11 @@ class QueuedVoteTest {
     return fixture
         .replica
         .api(fixture.ben)
-        .send("POST", fixture.formatReviewPath(number, "/draft/publish"), body, Map.of("Idempotency-Key", "publish"));
+        .send(
+            "POST",
+            fixture.formatReviewPath(number, "/draft/publish"),
+            body,
+            Map.of("Idempotency-Key", "publish"));
   }
 
   private List<String> listSummaries(int number, String jsonPointer) {

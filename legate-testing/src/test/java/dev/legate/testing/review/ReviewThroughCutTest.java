@@ -49,7 +49,7 @@ class ReviewThroughCutTest {
     assertRefused(
         ben.send("POST", fixture.formatPullPath(remote, "/reviews"), vote),
         503,
-        "saved as your draft");
+        "to queue the vote");
     assertThat(listValues(fixture.getReview(remote, "/threads"), "/comments/0/final"))
         .containsExactly("false");
     assertRefused(fixture.tryMerge(replica, local, Map.of()), 503, "site_disconnected");
@@ -62,10 +62,7 @@ class ReviewThroughCutTest {
     fixture.cluster.awaitConvergence();
     assertThat(fixture.getReview(local, "").path("state").asText()).isEqualTo("open");
     fixture.tryMerge(replica, local, Map.of()).requireSuccess();
-    assertThat(
-            ben.post(fixture.formatReviewPath(remote, "/draft/publish"), null)
-                .path("state")
-                .asText())
+    assertThat(ben.post(fixture.formatPullPath(remote, "/reviews"), vote).path("state").asText())
         .isEqualTo("APPROVED");
     fixture.cluster.awaitConvergence();
 

@@ -1,0 +1,74 @@
+package dev.legate.core.review;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.LatestVote;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Votes that a site accepted while it could not reach the review's owner. Such a vote needs no
+ * lease: it counts at every site that has its record, unless its user has a later vote.
+ */
+public final class QueuedVotes {
+  /** The logical time of a vote that format 4 queued, which precedes every known time. */
+  public static final long UNKNOWN_TIME = 1;
+
+  /** A dismissal has the time of the vote that it ends. */
+  private static final Comparator<LatestVote> ORDER =
+      Comparator.comparingLong(LatestVote::getLogicalTime)
+          .thenComparing(latest -> !latest.hasQueued())
+          .thenComparingLong(latest -> latest.getQueued().getSummaryId());
+
+  private QueuedVotes() {}
+
+  /** Identifies the votes that the version of the review does not cover. */
+  public static List<Long> listSummaryIds(ProjectView project, int number) {
+    return project.tables().list(ReviewTables.QUEUED_VOTES, Key.of(number)).stream()
+        .map(latest -> latest.getQueued().getSummaryId())
+        .toList();
+  }
+
+  /** Returns the user's latest vote, or the default instance. */
+  public static LatestVote getLatest(Tables tables, int number, long userId) {
+    return tables
+        .find(ReviewTables.LATEST_VOTES, Key.of(number).add(userId))
+        .orElse(LatestVote.getDefaultInstance());
+  }
+
+  /** Returns {@code stored} with its queued votes. A merged review keeps the votes of its merge. */
+  static Review addVotes(Tables tables, Review stored) {
+    Review review = stored;
+    if (stored.getState() != Review.State.MERGED) {
+      for (LatestVote latest : tables.list(ReviewTables.QUEUED_VOTES, Key.of(stored.getNumber()))) {
+        if (replacesVote(latest, Reviews.findVote(review, latest.getUserId()))) {
+          Review.Builder voted = review.toBuilder();
+          Reviews.putVote(voted, latest.getQueued());
+          review = voted.build();
+        }
+      }
+    }
+    return review;
+  }
+
+  static void applyLatest(MutableTables tables, int number, LatestVote latest) {
+    if (ORDER.compare(latest, getLatest(tables, number, latest.getUserId())) > 0) {
+      Key key = Key.of(number).add(latest.getUserId());
+      tables.put(ReviewTables.LATEST_VOTES, key, latest);
+      tables.putOrDelete(ReviewTables.QUEUED_VOTES, key, latest, latest.hasQueued());
+    }
+  }
+
+  private static boolean replacesVote(LatestVote latest, Optional<Vote> stored) {
+    return stored.isEmpty()
+        || (stored.get().getSummaryId() != latest.getQueued().getSummaryId()
+            && (latest.getLogicalTime() != UNKNOWN_TIME
+                || stored.get().getVerdict() != Verdict.REQUEST_CHANGES));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.legate.core.review;
+
+import static dev.legate.core.proto.Verdict.APPROVE;
+import static dev.legate.core.proto.Verdict.REQUEST_CHANGES;
+import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.buildEdit;
+import static dev.legate.core.review.ReviewCommands.buildInlineComment;
+import static dev.legate.core.review.ReviewCommands.buildMerge;
+import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
+import static dev.legate.core.review.ReviewCommands.buildVote;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class QueuedVotesTest extends TwoSiteFixture {
+  private final int number = frankfurt.openReview();
+
+  @BeforeEach
+  void deliverReview() {
+    frankfurt.deliverTo(bangalore);
+    bangalore.timeMillis = 3000;
+    frankfurt.timeMillis = 4000;
+  }
+
+  @Test
+  void replacesEarlierVoteAtOwner() {
+    frankfurt.accept(buildVote(BEN, number, APPROVE));
+    frankfurt.deliverTo(bangalore);
+
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+  }
+
+  @Test
+  void staysReplacedWhenLaterVoteIsDismissed() {
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    frankfurt.accept(buildVote(BEN, number, REQUEST_CHANGES));
+
+    dismissVote();
+
+    assertVerdictsAfterDelivery();
+  }
+
+  @Test
+  void dismissalEndsOnlyVoteThatOwnerHas() {
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+
+    dismissVote();
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+
+    dismissVote();
+    assertVerdictsAfterDelivery();
+  }
+
+  @Test
+  void replacesEarlierForwardedVoteThatArrivesFirst() {
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+
+    frankfurt.accept(markForwarded(buildVote(BEN, number, APPROVE)));
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+  }
+
+  @Test
+  void refusesEarlierForwardedVoteThatArrivesLast() {
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+    bangalore.deliverTo(frankfurt);
+
+    frankfurt.expectRefusal(markForwarded(buildVote(BEN, number, APPROVE)), Code.CONFLICT);
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+  }
+
+  @Test
+  void refusesMergeWhoseTallyPrecedesQueuedVote() {
+    Command.Builder merge = buildMerge(frankfurt, number, _ -> {});
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.apply(merge).getRefusal().getMessage())
+        .contains("changed during the merge");
+  }
+
+  @Test
+  void queueingUnansweredVoteDuplicatesNothing() {
+    Command.Builder vote = buildInlineComment(BEN, number, "Detail");
+    vote.getReviewBuilder()
+        .getPublishBuilder()
+        .setVerdict(APPROVE)
+        .setBody("Summary")
+        .setDraftId(1)
+        .getCommentsBuilder(0)
+        .setDraftId(2);
+    frankfurt.accept(markForwarded(vote));
+    vote.getReviewBuilder().getPublishBuilder().setUnconfirmed(true).setQueue(true);
+
+    bangalore.accept(vote);
+
+    assertVerdictsAfterDelivery(APPROVE);
+    for (TestSite site : List.of(frankfurt, bangalore)) {
+      ReviewView reviews = new ReviewView(site.view());
+      assertThat(reviews.listCommentHeaders(number))
+          .map(header -> reviews.loadBody(header).getBody())
+          .containsExactly("Summary", "Detail");
+    }
+  }
+
+  @Test
+  void approvalOfUnknownTimeKeepsVeto() {
+    frankfurt.accept(buildVote(BEN, number, REQUEST_CHANGES));
+    Command.Builder approval = buildQueuedVote(BEN, number, APPROVE);
+    approval.getReviewBuilder().getPublishBuilder().setVoteLogicalTime(QueuedVotes.UNKNOWN_TIME);
+
+    bangalore.accept(approval);
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+    assertThat(new ReviewView(bangalore.view()).listAttention(number))
+        .map(Attention::getReason)
+        .contains("your queued vote does not replace your other vote");
+  }
+
+  /** Makes {@code vote} one that Bangalore sent before its other votes. */
+  private static Command.Builder markForwarded(Command.Builder vote) {
+    Command.Builder forwarded = vote.clone();
+    forwarded.getForwardingBuilder().setSite("bangalore");
+    forwarded.getReviewBuilder().getPublishBuilder().setVoteLogicalTime(2_000_000);
+    return forwarded;
+  }
+
+  private void dismissVote() {
+    frankfurt.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedVoterId(BEN.getId())));
+  }
+
+  private void assertVerdictsAfterDelivery(Verdict... expected) {
+    bangalore.deliverTo(frankfurt);
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(frankfurt);
+    for (TestSite site : List.of(frankfurt, bangalore)) {
+      assertThat(new ReviewView(site.view()).getReview(number).getVotesList())
+          .map(Vote::getVerdict)
+          .containsExactly(expected);
+    }
+  }
+}
