@@ -101,6 +101,23 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Verification"}}
         default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/verify-content:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: verifyContent
+      summary: Check that every copy of the next projects at a site has the content of its refs, LFS objects and assets. An empty list is the end
+      tags: [Sites]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Verification"}}
+        default: {$ref: "#/components/responses/Error"}
   /rescue-notices:
     get:
       operationId: listRescueNotices

@@ -8,6 +8,7 @@ import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
@@ -60,6 +61,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LeaseReconciler leaseReconciler;
   private final SiteMonitor monitor;
   private final SiteVerifier verifier;
+  private final ContentVerifier contentVerifier;
   private final SiteRecovery recovery;
   private final SiteMembership membership;
 
@@ -122,6 +124,7 @@ public final class FederationNode implements Federation, AutoCloseable {
 
     monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
+    contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
     verifier = new SiteVerifier(site, scheduler, links, digests, monitor, meters);
     recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, meters);
     membership =
@@ -282,6 +285,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public SiteVerifier verifier() {
     return verifier;
+  }
+
+  public ContentVerifier getContentVerifier() {
+    return contentVerifier;
   }
 
   public SiteRecovery recovery() {

@@ -7,6 +7,7 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.stream.LogView;
 import dev.legate.storage.ingest.ConnectivityCheck;
 import dev.legate.storage.ingest.PackReceiver;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * Objects enter it only through the payload of an accepted command.
  */
 public final class ProjectObjects {
+  private static final int MAX_DESCRIPTION_COUNT = 99;
+
   private final ShardStore shard;
   private final long projectId;
   private final ObjectSource source;
@@ -177,6 +180,36 @@ public final class ProjectObjects {
     try (var _ = shard.getResources().startMaintenance()) {
       return PrunePlanner.planPurge(this, ids);
     }
+  }
+
+  /**
+   * Hashes this copy's files and walks its refs. Returns a line for each file or ref whose content
+   * is missing, and then starts a repair from the shard's other nodes.
+   */
+  public List<String> describeMissingContent() throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (var _ = shard.getResources().startTransfer()) {
+      for (StoredFile file : shard.getMaintenance().getScrubber().findDamagedFiles(this)) {
+        lines.add(
+            "%s %s is missing or altered"
+                .formatted(
+                    file.getKind() == StoredFile.Kind.LFS ? "LFS object or asset" : "pack",
+                    file.getSha256()));
+      }
+      RefCheck.checkRefs(this, Set.of())
+          .missingIdsByRef()
+          .forEach((ref, id) -> lines.add("%s lacks object %s".formatted(ref, id.name())));
+    } finally {
+      if (!lines.isEmpty()) {
+        reportMissingObjects();
+      }
+    }
+    int omittedCount = lines.size() - MAX_DESCRIPTION_COUNT;
+    if (omittedCount > 0) {
+      lines.subList(MAX_DESCRIPTION_COUNT, lines.size()).clear();
+      lines.add("at least %d more files or refs lack content".formatted(omittedCount));
+    }
+    return lines;
   }
 
   @Override

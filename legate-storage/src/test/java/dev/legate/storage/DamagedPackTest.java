@@ -7,6 +7,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -91,6 +92,21 @@ class DamagedPackTest extends StoreFixture {
     node.store.getMaintenance().getScrubber().repair(node.objects);
 
     assertThat(listMissingBlobs()).isEmpty();
+  }
+
+  @Test
+  void checkNamesAnIncompleteRefAndCopiesItsObjects() throws IOException {
+    pushEdits("intact", 1);
+    ObjectId tip = history.commitEdit();
+    peer.push(history, "topic", tip);
+    node.updateBranch("topic", tip.name(), ObjectPayload.getDefaultInstance());
+
+    assertThat(node.objects.describeMissingContent())
+        .containsExactly("refs/heads/topic lacks object " + tip.name());
+
+    waitForRepair();
+    node.verifyClone(tip);
+    assertThat(node.objects.describeMissingContent()).isEmpty();
   }
 
   private void pushPackAndDamageIndex() throws IOException {

@@ -16,10 +16,13 @@ import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
 import java.io.Console;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -148,45 +151,64 @@ public final class SiteCommand {
   @Command(
       name = "verify",
       description =
-          "Compare the refs of every project with each peer. Exits with 1 if a project differs, is stopped or is stalled.")
+          "Compare the refs of every project with each peer, and check the content of every copy. Exits with 1 if a project differs, is stopped or stalled, lacks content, or has a copy that cannot be checked.")
   int verifyProjects(@Mixin ClientOptions options) {
     RestClient client = options.createClient();
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     ArrayNode problems = report.putArray("problems");
     Multiset<String> comparisons = HashMultiset.create();
-    for (JsonNode peer : client.get(STATUS_PATH).path("peers")) {
-      String site = peer.path("site").asText();
-      String path = SITES_PATH + "/" + encode(site) + "/verify";
-      for (JsonNode page = client.post(path, null);
-          !page.isEmpty();
-          page =
-              client.post(
-                  path + "?after=" + page.path(page.size() - 1).path("id").asLong(), null)) {
-        for (JsonNode project : page) {
-          String comparison = project.path("result").asText();
-          comparisons.add(comparison);
-          if (!comparison.equals("equal") && !comparison.equals("in_transit")) {
-            problems.add(((ObjectNode) project).put("peer", site));
+    JsonNode status = client.get(STATUS_PATH);
+    BiConsumer<String, String> runCheck =
+        (site, operation) -> {
+          for (ObjectNode result : listVerifications(client, site, operation)) {
+            String comparison = result.path("result").asText();
+            comparisons.add(comparison);
+            if (!Set.of("equal", "in_transit", "complete").contains(comparison)) {
+              problems.add(result.put("peer", site));
+            }
           }
-        }
-      }
-    }
+        };
+    status.path("peers").forEach(peer -> runCheck.accept(peer.path("site").asText(), "verify"));
+    int comparisonProblemCount = problems.size();
+    runCheck.accept(status.path("site").asText(), "verify-content");
+    status
+        .path("peers")
+        .forEach(peer -> runCheck.accept(peer.path("site").asText(), "verify-content"));
     options.printResult(
         report
             .put("equal", comparisons.count("equal"))
             .put("inTransit", comparisons.count("in_transit")),
         "%d equal, %d not compared because records are in transit, %d different, stopped or stalled."
-            .formatted(
-                comparisons.count("equal"), comparisons.count("in_transit"), problems.size()));
+                .formatted(
+                    comparisons.count("equal"),
+                    comparisons.count("in_transit"),
+                    comparisonProblemCount)
+            + (problems.size() == comparisonProblemCount
+                ? ""
+                : " Some copies lack content or could not be checked."));
     if (!problems.isEmpty() && !options.isJson()) {
       options.printTable(
           problems,
           Column.of("PROJECT", "/project"),
-          Column.of("PEER", "/peer"),
+          Column.of("SITE", "/peer"),
           Column.of("RESULT", "/result"),
           Column.of("REASON", "/reason"));
     }
     return problems.isEmpty() ? 0 : 1;
+  }
+
+  private static List<ObjectNode> listVerifications(
+      RestClient client, String site, String operation) {
+    // One page can read several large projects completely.
+    RestClient slowClient = client.withTimeout(Duration.ofHours(6));
+    String path = "%s/%s/%s?after=".formatted(SITES_PATH, encode(site), operation);
+    List<ObjectNode> results = new ArrayList<>();
+    for (JsonNode page = slowClient.post(path + "-1", null);
+        !page.isEmpty();
+        page = slowClient.post(path + results.getLast().path("id").asLong(), null)) {
+      page.forEach(result -> results.add((ObjectNode) result));
+    }
+    return results;
   }
 
   @Command(

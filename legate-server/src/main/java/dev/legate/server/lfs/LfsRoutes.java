@@ -70,7 +70,9 @@ final class LfsRoutes {
             object,
             422,
             "size=%d differs from the stored object's %d".formatted(pointer.size(), storedSize));
-      } else if (storedSize == null && upload) {
+      } else if (upload
+          && (storedSize == null
+              || !service.hasFile(request.access(), pointer.oid(), storedSize))) {
         service
             .findUploadError(pointer.oid(), pointer.size())
             .ifPresentOrElse(

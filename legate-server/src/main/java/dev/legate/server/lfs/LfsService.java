@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,18 @@ public final class LfsService {
           .forEach(object -> sizesByOid.put(object.getSha256(), object.getSize()));
     }
     return sizesByOid;
+  }
+
+  /** Returns whether this node has the file of an object that the project lists. */
+  boolean hasFile(ProjectAccess access, String oid, long size) {
+    try {
+      return cluster
+          .getObjects(access.projectId())
+          .files()
+          .has(FileStore.describeLfsObject(oid, size));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns why an object cannot be uploaded, if it cannot. */

@@ -13,6 +13,7 @@ import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
+import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.SiteVerifier;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.AccessRule;
@@ -52,6 +53,8 @@ final class SiteRoutes {
     routes.put(API_PATH + "/sites/{site}", AccessRule.SITE_ADMIN, this::addSite);
     routes.post(API_PATH + "/sites/{site}/retire", AccessRule.SITE_ADMIN, this::retireSite);
     routes.post(API_PATH + "/sites/{site}/verify", AccessRule.SITE_ADMIN, this::verifyProjects);
+    routes.post(
+        API_PATH + "/sites/{site}/verify-content", AccessRule.SITE_ADMIN, this::verifyContent);
     routes.post(API_PATH + "/recovery", AccessRule.SITE_ADMIN, this::startRecovery);
   }
 
@@ -141,11 +144,46 @@ final class SiteRoutes {
     listSites(request);
   }
 
-  private void verifyProjects(RequestContext request) {
+  private static long parseAfterId(RequestContext request) {
     Long afterId = Longs.tryParse(request.queryParam("after").orElse("-1"));
     if (afterId == null) {
       throw HttpError.badRequest("after must be a project ID");
     }
+    return afterId;
+  }
+
+  private void verifyContent(RequestContext request) {
+    ContentVerifier.Page page =
+        federation
+            .getContentVerifier()
+            .verifyPage(request.pathParam("site"), parseAfterId(request));
+    ArrayNode json = Json.array();
+    for (long projectId : page.projectIds()) {
+      ObjectNode project =
+          Json.object().put("id", projectId).put("project", getProjectName(projectId));
+      var problems =
+          page.problems().stream().filter(problem -> problem.getProjectId() == projectId).toList();
+      if (problems.isEmpty()) {
+        json.add(project.put("result", "complete").putNull("reason"));
+      }
+      for (var problem : problems) {
+        boolean answered = !problem.getDescription().isEmpty();
+        json.add(
+            project
+                .deepCopy()
+                .put("result", answered ? "incomplete" : "unchecked")
+                .put(
+                    "reason",
+                    problem.getNode()
+                        + ": "
+                        + (answered ? problem.getDescription() : "the copy is unavailable")));
+      }
+    }
+    request.respond(json);
+  }
+
+  private void verifyProjects(RequestContext request) {
+    long afterId = parseAfterId(request);
     ArrayNode json = Json.array();
     for (SiteVerifier.Result result :
         federation.verifier().verifyPage(request.pathParam("site"), afterId)) {

@@ -1,0 +1,65 @@
+package dev.legate.testing.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestUser;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MissingContentTest {
+  private static final String CONTENT = "0123456789".repeat(200_000);
+  private static final String OID = Hashing.sha256().hashString(CONTENT, UTF_8).toString();
+
+  @TempDir Path directory;
+
+  @Test
+  void verifyNamesAnLfsObjectThatASiteLacksUntilItIsUploadedAgain() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      StockGit git = createClone(cluster);
+      uploadObject(git);
+      cluster.awaitConvergence();
+
+      Files.delete(findObjectFile(cluster.replica().node(0)).orElseThrow());
+
+      ProcessResult verify = cluster.primary().runCli(cluster.admin(), "site", "verify");
+      assertThat(verify.stdout()).contains("bangalore-1: LFS object or asset " + OID);
+      assertThat(verify.exitCode()).isEqualTo(1);
+      uploadObject(git);
+      cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+    }
+  }
+
+  private StockGit createClone(TestCluster cluster) {
+    TestUser user = cluster.createUser("asha");
+    String url = cluster.replica().node(0).remoteUrl(user, cluster.createProject(user));
+    StockGit git = StockGit.init(directory.resolve("work"), url);
+    git.run("lfs", "install", "--local");
+    git.run("lfs", "track", "data");
+    git.commitFile("data", CONTENT, "Add data");
+    return git;
+  }
+
+  private static void uploadObject(StockGit git) {
+    git.run("lfs", "push", "--object-id", "origin", OID);
+  }
+
+  private static Optional<Path> findObjectFile(TestNode node) {
+    Iterable<File> files =
+        com.google.common.io.Files.fileTraverser().breadthFirst(node.dataDirectory().toFile());
+    return Iterables.tryFind(files, file -> file.getName().equals(OID + ".lfs"))
+        .toJavaUtil()
+        .map(File::toPath);
+  }
+}
