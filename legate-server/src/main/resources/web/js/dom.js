@@ -52,8 +52,9 @@ export function requireType(value, type) {
  * Sends a request whose errors the server reports as plain text, and throws that text.
  * @param {string | URL} url
  * @param {RequestInit & {headers?: Record<string, string>}} options
+ * @param {(response: Response) => void} [onFailure]
  */
-export async function sendRequest(url, options = {}) {
+export async function sendRequest(url, options = {}, onFailure) {
   const headers = {
     "X-Requested-With": "fetch",
     "X-CSRF-Token": document.body.dataset.csrfToken ?? "",
@@ -63,6 +64,7 @@ export async function sendRequest(url, options = {}) {
     throw new Error("The server did not respond. Check your connection and try again.", { cause });
   });
   if (!response.ok) {
+    onFailure?.(response);
     throw new Error(
       (await response.text()) || `The server responded with status ${response.status}.`,
       { cause: response.status },

@@ -73,11 +73,13 @@ async function submitForm(form, submitter) {
     body.set("overwrite", "true");
   }
   const headers = { "Idempotency-Key": getIdempotencyKey(form, `${url} ${body}`) };
-  const response = await sendRequest(url, { method: "POST", body, headers }).catch((error) => {
-    if (error.cause === EDIT_CONFLICT_STATUS) {
+  const response = await sendRequest(url, { method: "POST", body, headers }, (failure) => {
+    if (failure.status === EDIT_CONFLICT_STATUS) {
       conflictingForms.add(form);
     }
-    throw error;
+    if (failure.headers.has("Idempotency-Key-Refused")) {
+      failedAttempts.delete(form);
+    }
   });
   failedAttempts.delete(form);
   discardUnsentText(form);

@@ -188,6 +188,24 @@ class RequestTableTest extends TwoSiteFixture {
     assertThat(frankfurt.view().refs().find("refs/heads/topic")).isPresent();
   }
 
+  @Test
+  void refusalOfARequestCoversItsSteps() {
+    Command step = request.toBuilder().setRequestId(KEY + "/1").build();
+    bangalore.accept(buildBegin(step.toBuilder(), "first"));
+
+    bangalore.accept(buildClose(request.toBuilder()));
+
+    bangalore.expectRefusal(request.toBuilder().setRequestId(KEY + "/2"), Code.INVALID);
+    assertThat(bangalore.view().requests().listUnanswered(KEY))
+        .map(Attempt::getId)
+        .containsExactly("first");
+    assertThat(bangalore.view().requests().hasEffect(KEY)).isFalse();
+    CommandResult result = frankfurt.accept(step.toBuilder().setAttemptId("first"));
+    frankfurt.deliverTo(bangalore);
+    assertThat(bangalore.view().requests().hasEffect(KEY)).isTrue();
+    assertThat(bangalore.accept(step.toBuilder())).isEqualTo(result);
+  }
+
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {
     return request.toBuilder()
         .setRequestId("copy-" + copyCount++)

@@ -1,6 +1,7 @@
 package dev.legate.federation;
 
 import com.google.protobuf.Message;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -99,6 +100,19 @@ public interface Federation {
    * {@code requestId} may still take effect at another site. {@link #execute} does this itself.
    */
   void requireAnswered(long projectId, String requestId, Refusal refusal);
+
+  /**
+   * Returns once no command under {@code requestId} or {@code requestId/STEP} has had or can have
+   * an effect on the project. Otherwise throws {@code OutcomeUnknownException}.
+   */
+  default void storeRefusal(long projectId, String requestId, String reason) {
+    Command.Builder command = Command.newBuilder().setProjectId(projectId).setRequestId(requestId);
+    command.getRequestStepBuilder().setCloseWithReason(reason);
+    if (execute(command.build()).hasRefusal()) {
+      throw new OutcomeUnknownException(
+          "another attempt of this request may take effect, but this one failed: " + reason);
+    }
+  }
 
   /**
    * Returns once no command with the {@code push_part} of {@code push} can take effect at any site,

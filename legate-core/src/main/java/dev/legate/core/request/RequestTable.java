@@ -51,6 +51,7 @@ public final class RequestTable {
       refuseIfPresent(view.findUnanswered(command));
       return Optional.empty();
     }
+    view.requireNotRefused(command.getRequestId());
     if (command.hasPushPart()) {
       earlier = pushCopies.admitCommand(command);
     }
@@ -89,6 +90,7 @@ public final class RequestTable {
     if (view.hasLocalWrite(command.getRequestId())) {
       return false;
     }
+    view.requireNotRefused(command.getRequestId());
     putRow(
         RowKeys.ofLocalWrite(command.getRequestId()),
         RequestRow.newBuilder().setLocalWrite(true),
@@ -203,13 +205,15 @@ public final class RequestTable {
   }
 
   private void closeRequest(Command command, String reason) {
-    if (command.getAttemptId().isEmpty()) {
+    RequestRow.Builder row = RequestRow.newBuilder().setCanceled(reason);
+    String requestKey = RowKeys.ofCanceled(command.getRequestId());
+    if (!command.getAttemptId().isEmpty()) {
+      putRow(RowKeys.ofCanceled(command.getAttemptId()), row, command);
+    } else if (command.hasPushPart()) {
       pushCopies.closePush(command, reason);
-    } else {
-      putRow(
-          RowKeys.ofCanceled(command.getAttemptId()),
-          RequestRow.newBuilder().setCanceled(reason),
-          command);
+    } else if (!view.getRow(requestKey).hasCanceled() && !view.hasEffect(command.getRequestId())) {
+      // A request with an applied step stays open, so that a repeat can complete it.
+      putRow(requestKey, row, command);
     }
   }
 

@@ -17,8 +17,10 @@ import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads a project's request table: all that this site knows about requests that can arrive again.
@@ -97,6 +99,41 @@ public final class RequestView {
     return findRow(RowKeys.ofPush(part.getContentId(), keySuffix))
         .map(RequestRow::getPush)
         .map(row -> row.hasGeneration() ? row : row.toBuilder().setGeneration(keySuffix).build());
+  }
+
+  /** Returns whether this site has applied the request or one of its steps. */
+  public boolean hasEffect(String requestId) {
+    return findRow(requestId).isPresent()
+        || hasLocalWrite(requestId)
+        || !listStepRows(requestId).isEmpty();
+  }
+
+  /** Returns the attempts of the request and its steps that may take effect at another site. */
+  public List<Attempt> listUnanswered(String requestId) {
+    String key = RowKeys.ofUnanswered(requestId);
+    return Stream.concat(findRow(key).stream(), listStepRows(key).stream())
+        .map(RequestRow::getUnanswered)
+        .toList();
+  }
+
+  /** Refuses if a client was told that this request, or one that it is a step of, is refused. */
+  public void requireNotRefused(String requestId) {
+    if (!RepeatableIds.isRepeatable(requestId)) {
+      return;
+    }
+    for (String id : RepeatableIds.listEnclosingIds(requestId)) {
+      RequestRow row = getRow(RowKeys.ofCanceled(id));
+      if (row.hasCanceled()) {
+        throw new RefusedException(
+            Code.INVALID,
+            "this request was refused earlier: %s; to try again, send it with a new Idempotency-Key"
+                .formatted(row.getCanceled()));
+      }
+    }
+  }
+
+  private List<RequestRow> listStepRows(String key) {
+    return tables.list(ROWS, Key.ofPrefix(key + RepeatableIds.STEP_SEPARATOR));
   }
 
   /** Returns the generation that an advertisement gives the user's next push. */

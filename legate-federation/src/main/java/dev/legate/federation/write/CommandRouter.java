@@ -91,6 +91,11 @@ public final class CommandRouter {
   /** Runs a command that writes a record; see {@link dev.legate.federation.Federation#execute}. */
   public CommandResult execute(Command command) {
     try {
+      if (command.hasRequestStep()) {
+        // A step writes no record, so a read-only site can take it.
+        site.requireReadable();
+        return route(command.toBuilder().setTimeMillis(clock.millis()).build());
+      }
       site.requireWritable();
       Command.Builder stamped = site.stamp(site.checkAuthorization(command.toBuilder()));
       if (command.getRequestId().isEmpty()) {
@@ -138,6 +143,24 @@ public final class CommandRouter {
     }
   }
 
+  /** See {@link dev.legate.federation.Federation#storeRefusal}. */
+  private CommandResult commitRefusal(Command command) {
+    long projectId = command.getProjectId();
+    String requestId = command.getRequestId();
+    Refusal refusal =
+        Refusal.newBuilder().setMessage(command.getRequestStep().getCloseWithReason()).build();
+    CommandResult result = requireAccepted(leaseSteps.submit(command));
+    cluster
+        .read(projectId, view -> view.requests().listUnanswered(requestId))
+        .forEach(attempt -> requireAnswered(projectId, attempt.getRequestId(), refusal));
+    if (cluster.read(projectId, view -> view.requests().hasEffect(requestId))) {
+      throw new OutcomeUnknownException(
+          "this request has taken effect at least in part, but this attempt failed: "
+              + refusal.getMessage());
+    }
+    return result;
+  }
+
   /** See {@link Routing#closeRequest}. */
   public void closeRequest(Command request, String reason) {
     Routing routing = createRouting(request.toBuilder());
@@ -148,6 +171,9 @@ public final class CommandRouter {
     long projectId = command.getProjectId();
     if (!cluster.isLocal(projectId)) {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
+    }
+    if (command.hasRequestStep()) {
+      return commitRefusal(command);
     }
     numbers.refillIfShort(command);
     Routing routing = new Routing(environment, command);

@@ -4,6 +4,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.OrganizationService;
+import dev.legate.server.http.RefusedKeys;
 import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.review.ReviewServices;
@@ -18,4 +19,5 @@ public record GraphServices(
     ReviewServices reviews,
     MergeChecker mergeChecker,
     MergeService merges,
-    ReviewSearch search) {}
+    ReviewSearch search,
+    RefusedKeys refusedKeys) {}

@@ -76,15 +76,18 @@ record Mutations(QueryContext context) {
         context.resolveProject(NodeId.parse(input.getString("repositoryId")), "Repository");
     String head = input.getString("headRefName");
     Review review =
-        context
-            .services()
-            .reviews()
-            .reviews()
-            .createReview(
-                access,
-                head.substring(head.indexOf(':') + 1),
-                readEdit(input).build(),
-                context.beginMutation(access));
+        context.runMutation(
+            access,
+            requestId ->
+                context
+                    .services()
+                    .reviews()
+                    .reviews()
+                    .createReview(
+                        access,
+                        head.substring(head.indexOf(':') + 1),
+                        readEdit(input).build(),
+                        requestId));
     return createPayload(access, review.getNumber(), input);
   }
 
@@ -109,10 +112,12 @@ record Mutations(QueryContext context) {
                   .findFirst()
                   .orElseThrow());
       GraphObject payload = createPayload(key.access(), key.number(), input);
-      mutation.accept(
-          new Call(
-              key.access(), key.number(), input, context.beginMutation(key.access()), payload));
-      return payload;
+      return context.runMutation(
+          key.access(),
+          requestId -> {
+            mutation.accept(new Call(key.access(), key.number(), input, requestId, payload));
+            return payload;
+          });
     };
   }
 

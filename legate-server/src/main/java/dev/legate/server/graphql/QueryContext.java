@@ -8,6 +8,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one request: its snapshots, its size so far, and the node that must serve it. */
@@ -83,11 +85,19 @@ final class QueryContext implements AutoCloseable {
     }
   }
 
-  /** Returns the request ID for the next mutation. */
-  String beginMutation(ProjectAccess access) {
+  /** Runs {@code mutation} with the request ID of the next mutation. */
+  <T> T runMutation(ProjectAccess access, Function<String, T> mutation) {
     requireLocal(access);
     close();
-    return request.requestId() + "/" + mutationCount++;
+    String requestId = request.requestId() + "/" + mutationCount++;
+    try {
+      return mutation.apply(requestId);
+    } catch (RuntimeException e) {
+      HttpError.findExpected(e)
+          .ifPresent(
+              error -> services.refusedKeys().storeRefusal(access.projectId(), requestId, error));
+      throw e;
+    }
   }
 
   boolean hasMutated() {

@@ -40,6 +40,7 @@ final class Dispatcher {
 
   private final HttpConfig config;
   private final AccessControl accessControl;
+  private final RefusedKeys refusedKeys;
   private final NodeProxy proxy;
   private final Admission admission;
   private final MeterRegistry meters;
@@ -48,11 +49,13 @@ final class Dispatcher {
   Dispatcher(
       HttpConfig config,
       AccessControl accessControl,
+      RefusedKeys refusedKeys,
       NodeProxy proxy,
       Admission admission,
       MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
+    this.refusedKeys = refusedKeys;
     this.proxy = proxy;
     this.admission = admission;
     this.meters = meters;
@@ -112,11 +115,30 @@ final class Dispatcher {
     }
     // This needs the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
-    route.handler().handle(request);
+    if (route.isWrite()) {
+      handleWrite(route, request);
+    } else {
+      route.handler().handle(request);
+    }
     if (route.client() == Route.Client.API && !route.isWrite()) {
       EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
+  }
+
+  private void handleWrite(Route route, RequestContext request) throws IOException {
+    try {
+      refusedKeys.requireNotRefused(route, request);
+      route.handler().handle(request);
+    } catch (RuntimeException e) {
+      HttpError.findExpected(e).ifPresent(error -> refusedKeys.storeRefusal(route, request, error));
+      throw e;
+    }
+    // A handler may write the body of its refusal itself.
+    int status = request.http().statusCode();
+    if (status >= 400 && !request.http().res().isCommitted()) {
+      refusedKeys.storeRefusal(route, request, new HttpError(status, "", "status " + status));
+    }
   }
 
   private static void respondWithError(Route route, RequestContext request, HttpError error)

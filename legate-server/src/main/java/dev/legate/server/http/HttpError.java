@@ -89,6 +89,12 @@ public final class HttpError extends RuntimeException {
         status, refusal.getCode().name().toLowerCase(Locale.ROOT), refusal.getMessage());
   }
 
+  /** Excludes the errors that concern only one attempt, such as an overloaded node. */
+  boolean isDefiniteRefusal() {
+    return (status / 100 == 4 && status != 408 && status != 429)
+        || code.equals("site_disconnected");
+  }
+
   public int status() {
     return status;
   }

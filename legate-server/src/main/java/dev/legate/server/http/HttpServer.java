@@ -63,6 +63,7 @@ public final class HttpServer implements AutoCloseable {
       UnaryOperator<String> sshUrlFormatter,
       Routes routes,
       AccessControl accessControl,
+      RefusedKeys refusedKeys,
       SiteCluster cluster,
       Admission admission,
       MeterRegistry meters)
@@ -81,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
         new Dispatcher(
             config,
             accessControl,
+            refusedKeys,
             new NodeProxy(cluster, config.idleTimeout(), meters),
             admission,
             meters);

@@ -14,6 +14,7 @@ import dev.legate.server.email.EmailWorker;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
+import dev.legate.server.http.RefusedKeys;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsModule;
 import dev.legate.server.repository.RepositoryRoutes;
@@ -222,6 +223,7 @@ public final class LegateNode implements AutoCloseable {
                 config::formatSshBaseUrl,
                 routes,
                 accessControl,
+                new RefusedKeys(cluster, federation),
                 cluster,
                 admission,
                 meters));

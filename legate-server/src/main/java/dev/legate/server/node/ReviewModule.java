@@ -6,6 +6,7 @@ import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.graphql.GraphRoutes;
 import dev.legate.server.graphql.GraphServices;
+import dev.legate.server.http.RefusedKeys;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.AutoMergeWorker;
 import dev.legate.server.merge.MergeChecker;
@@ -106,7 +107,8 @@ public final class ReviewModule implements AutoCloseable {
             services,
             mergeChecker,
             merges,
-            search);
+            search,
+            new RefusedKeys(cluster, federation));
   }
 
   public ReviewServices services() {

@@ -7,8 +7,10 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
@@ -20,6 +22,7 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.RefFormat;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Renames and deletes branches. Each is a push, so the rules for pushes apply to it. */
@@ -50,8 +53,17 @@ public record BranchService(SiteLog cluster, Federation federation) {
     }
     try (ProjectHandle project = cluster.read(access.projectId())) {
       ProjectView view = project.view();
-      if (view.log().findResult(requestId).isPresent()) {
-        return view.refs().getState(newRef);
+      Optional<RefChange> earlier =
+          view.log().findRecord(requestId).stream()
+              .flatMap(record -> record.getChangesList().stream())
+              .map(Change::getRef)
+              .filter(change -> !change.getNewId().isEmpty())
+              .findFirst();
+      if (earlier.isPresent()) {
+        return RefState.newBuilder()
+            .setName(earlier.get().getName())
+            .setObjectId(earlier.get().getNewId())
+            .build();
       }
       Redirects.requireNotRedirected(view, access.principal().id(), oldRef);
       String tipId = view.refs().getObjectId(oldRef);

@@ -59,14 +59,6 @@ record Fault(Kind kind, String target, long startNanos, long endNanos, List<Stri
     return startNanos < operation.endNanos() && operation.startNanos() < endNanos;
   }
 
-  /** Returns whether {@code operation} ended while a node that may have received it was paused. */
-  boolean keepsPaused(Operation<?> operation) {
-    return (kind == Kind.PAUSE_NODE || kind == Kind.FREEZE_NODE)
-        && (target.equals(operation.endpoint()) || target.startsWith(operation.endpoint() + "-"))
-        && startNanos < operation.endNanos()
-        && operation.endNanos() < endNanos;
-  }
-
   boolean covers(Operation<?> operation) {
     return startNanos < operation.startNanos() && operation.endNanos() < endNanos;
   }

@@ -66,16 +66,9 @@ final class Ledger {
     }
     if (operations.stream().allMatch(Operation::wasRefused)) {
       check.report(Promise.P6, "A refused " + noun + " took effect", content, operations);
-    } else if (operations.getLast().outcome() == Outcome.REFUSED
-        && operations.stream().noneMatch(this::mayResumeLater)) {
+    } else if (operations.getLast().outcome() == Outcome.REFUSED) {
       check.report(
           Promise.P6, "A " + noun + " took effect, but its repeat was refused", operations);
     }
-  }
-
-  /** An attempt that a paused node still holds cannot be told from a repeat after the refusal. */
-  private boolean mayResumeLater(Operation<?> attempt) {
-    return attempt.outcome() == Outcome.UNKNOWN
-        && check.history.faults().stream().anyMatch(fault -> fault.keepsPaused(attempt));
   }
 }

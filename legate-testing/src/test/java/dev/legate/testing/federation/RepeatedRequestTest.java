@@ -2,6 +2,7 @@ package dev.legate.testing.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestCluster;
@@ -38,14 +39,20 @@ class RepeatedRequestTest {
     List<Integer> firstStatuses = sendAll(bangalore.node(0), requests, "first");
     cluster.cutLinkAndAwaitDetection();
 
-    // On a slow machine the cut is detected first, and both attempts are refused.
+    // On a slow machine the cut is detected first, and that refusal holds for every repeat.
     assertThat(firstStatuses).isSubsetOf(503, 504);
-    assertThat(sendAll(bangalore.node(1), requests, "first")).isEqualTo(firstStatuses);
+    assertThat(sendAll(bangalore.node(1), requests, "first"))
+        .isEqualTo(firstStatuses.stream().map(status -> status == 503 ? 422 : 504).toList());
     assertThat(sendAll(bangalore.node(1), requests, "second")).containsOnly(503);
 
     cluster.healLink();
     cluster.awaitConvergence();
-    List<Integer> expectedStatuses = requests.stream().map(Request::expectedStatus).toList();
+    List<Integer> expectedStatuses =
+        Streams.zip(
+                requests.stream(),
+                firstStatuses.stream(),
+                (request, status) -> status == 503 ? 422 : request.expectedStatus())
+            .toList();
     assertThat(sendAll(bangalore.node(2), requests, "first")).isEqualTo(expectedStatuses);
   }
 

@@ -409,14 +409,11 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void onlyAPausedNodeOfItsOwnSiteMayApplyAnAttemptAfterARefusedRepeat() {
-    openReview(
-        REPLICA, 1, new ProjectState.Comment(1, PRIMARY), new ProjectState.Comment(2, REPLICA));
-    for (String pausedSite : List.of(PRIMARY, REPLICA)) {
-      Comment comment = new Comment(1, pausedSite, 0);
-      history.duringPause(pausedSite + "-1", () -> history.add(REPLICA, comment, Outcome.UNKNOWN));
-      history.add(REPLICA, comment, Outcome.REFUSED);
-    }
+  void pausedNodeDoesNotExcuseAnEffectAfterARefusedRepeat() {
+    openReview(REPLICA, 1, new ProjectState.Comment(1, "text"));
+    Comment comment = new Comment(1, "text", 0);
+    history.duringPause(REPLICA + "-1", () -> history.add(REPLICA, comment, Outcome.UNKNOWN));
+    history.add(REPLICA, comment, Outcome.REFUSED);
 
     assertViolations("P6: A comment took effect, but its repeat was refused");
   }

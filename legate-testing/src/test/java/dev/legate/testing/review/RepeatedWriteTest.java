@@ -7,7 +7,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -139,7 +138,6 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "late attempt")
   void refusalStopsEveryOtherAttemptOfItsKey() {
     String mergePath = fixture.formatPullPath(number, "/merge");
     Map<String, String> headers = Map.of("Idempotency-Key", fixture.project.name());
@@ -167,7 +165,6 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "late attempt")
   void refusalOfAMutationStopsItsOtherAttempts() {
     String repositoryId = admin.get(fixture.project.apiPath("")).path("node_id").asText();
     Map<String, String> headers = Map.of("Idempotency-Key", fixture.project.name());
@@ -189,7 +186,6 @@ class RepeatedWriteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-write-after-refused-repeat.md", message = "No commit found")
   void neverRefusesARequestThatTookEffect() {
     String path = fixture.project.apiPath("/branches/bangalore/topic/rename");
     Map<String, String> body = Map.of("new_name", "bangalore/renamed");
