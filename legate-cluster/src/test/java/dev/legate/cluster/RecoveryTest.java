@@ -9,11 +9,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.ForcedRecovery;
 import dev.legate.cluster.proto.Generations;
 import dev.legate.cluster.proto.StoredGenerations;
+import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
+import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,7 +25,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +176,46 @@ class RecoveryTest {
     site.start("a", "b", "c");
 
     assertNodesRead("old", "a", "b", "c");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-damaged-raft-metadata.md", message = "Protocol message")
+  void nodeRejoinsWithEveryMetadataFileDamaged() throws IOException {
+    site.stop("c");
+    Path data = site.getDataDirectory("c");
+    try (Stream<Path> paths =
+        Stream.concat(
+            Files.walk(data.resolve("raft")),
+            Stream.of(data.resolve(SiteBootstrap.TOPOLOGY_FILE)))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (!file.getFileName().toString().startsWith("log_")) {
+          Files.writeString(file, "term=q\u00ff", StandardCharsets.ISO_8859_1);
+        }
+      }
+    }
+
+    site.start("c");
+
+    assertNodesRead("old", "c");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-error-ends-thread.md", message = "catching up|confirm")
+  void copyReopensAfterErrorInItsApplyingThread() {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    site.getNode("c")
+        .addCatalogListener(() -> {
+          if (hasFailed.compareAndSet(false, true)) {
+            throw new InternalError("a mapped file was truncated");
+          }
+        });
+    var _ =
+        site.getNode("a").submit(TestSite.createWrite(ProjectView.CATALOG_ID, "first", "value"));
+    TestSite.waitUntil(hasFailed::get);
+
+    site.write("a", ProjectView.CATALOG_ID, "second", "value");
+
+    assertThat(site.getNode("c").syncCatalog().local().find("second")).isPresent();
   }
 
   @Test

@@ -4,8 +4,11 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,23 @@ class SchedulerTest {
     clock.setTime(ofHours(3));
     clock.awaitParked(ofHours(3).plusMillis(250));
     assertThat(stepCount).hasValue(3);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-error-ends-thread.md", message = "second step")
+  void repeatsStepThatThrewAnError() throws InterruptedException {
+    CountDownLatch steps = new CountDownLatch(2);
+    try (Scheduler running = Scheduler.withSystemClock()) {
+      running.repeat(
+          "test",
+          Duration.ZERO,
+          () -> {
+            steps.countDown();
+            throw new InternalError("a mapped file was truncated");
+          });
+
+      assertThat(steps.await(20, TimeUnit.SECONDS)).as("second step").isTrue();
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,22 @@ class StalledDiskTest {
 
     cluster.disk(victim).clearFault();
     cluster.awaitReady(victim);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lagging-copy-refuses.md", message = "catching up")
+  void laggingCopyPassesFirstRequestToAnotherNode() throws IOException {
+    TrackedBranch branch = new TrackedBranch(user, project, "main");
+    branch.push(site);
+    TestNode leader = findLeader();
+    TestNode follower = site.node((site.nodes().indexOf(leader) + 1) % site.nodes().size());
+    hangProjectLogs(follower);
+    branch.push(leader);
+
+    assertThat(follower.smartHttp(user, project).listRefsForPush())
+        .isEqualTo(leader.smartHttp(user, project).listRefsForPush());
+    branch.push(follower);
+    branch.verifyContent(follower);
   }
 
   @Test
