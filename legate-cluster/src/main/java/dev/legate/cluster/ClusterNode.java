@@ -16,6 +16,7 @@ import dev.legate.cluster.shard.LoadReporter;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.PeerRepairSource;
 import dev.legate.cluster.shard.PlacementReconciler;
+import dev.legate.cluster.shard.PlacementRepair;
 import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.RunningRequests;
 import dev.legate.cluster.shard.Shard;
@@ -100,7 +101,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
     tasks.addControllerTasks(
         projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
-    tasks.addPlacementTasks(runningRequests, moves);
+    PlacementRepair repair =
+        new PlacementRepair(this, shards, projectDirectory, settings.dataDirectory());
+    repair.register(rpcServer);
+    tasks.addPlacementTasks(runningRequests, moves, repair);
     tasks.addRetentionTasks();
   }
 
@@ -254,6 +258,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public boolean isLocal(long projectId) {
     return projectId == ProjectView.CATALOG_ID || router.getShardOf(projectId).isServing();
+  }
+
+  @Override
+  public boolean confirmLocal(long projectId) {
+    return projectId == ProjectView.CATALOG_ID || router.getShardOf(projectId).confirmServing();
   }
 
   @Override

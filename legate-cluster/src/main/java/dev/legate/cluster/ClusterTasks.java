@@ -3,6 +3,7 @@ package dev.legate.cluster;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.PackCollector;
+import dev.legate.cluster.shard.PlacementRepair;
 import dev.legate.cluster.shard.ProjectMover;
 import dev.legate.cluster.shard.RetentionEnforcer;
 import dev.legate.cluster.shard.RunningRequests;
@@ -71,7 +72,9 @@ final class ClusterTasks implements AutoCloseable {
   }
 
   /** Adds the tasks with which every node follows the topology. */
-  void addPlacementTasks(RunningRequests runningRequests, ProjectMoves moves) {
+  void addPlacementTasks(
+      RunningRequests runningRequests, ProjectMoves moves, PlacementRepair repair) {
+    addTask("placement-repair", Duration.ofSeconds(1), repair::repairIfPending);
     ProjectMover mover = new ProjectMover(context, shards, moves);
     addCatalogWorker(
         "copy-placement", Duration.ofMillis(100), () -> shards.reconcile(runningRequests));
@@ -80,10 +83,19 @@ final class ClusterTasks implements AutoCloseable {
         Duration.ofMillis(100),
         () -> {
           context.topology().reload();
-          mover.advanceMove();
+          if (!repair.isPending()) {
+            mover.advanceMove();
+          }
           return context.topology().get().hasMove();
         });
-    addTask("moved-copies", Duration.ofSeconds(1), mover::settleCopies);
+    addTask(
+        "moved-copies",
+        Duration.ofSeconds(1),
+        () -> {
+          if (!repair.isPending()) {
+            mover.settleCopies();
+          }
+        });
     addTask(
         "leader-discovery",
         Duration.ofSeconds(1),

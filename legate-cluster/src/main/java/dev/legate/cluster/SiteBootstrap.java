@@ -45,7 +45,7 @@ public final class SiteBootstrap {
   /** Returns the topology of a founding node, whose metadata log it creates on the first start. */
   static Optional<Topology> resume(NodeContext context) throws IOException {
     Path file = context.settings().dataDirectory().resolve(TOPOLOGY_FILE);
-    if (Files.notExists(file)) {
+    if (Files.notExists(file) || context.topology().get().getShardsCount() > 0) {
       return Optional.empty();
     }
     Topology topology = Topology.parseFrom(Files.readAllBytes(file));

@@ -7,6 +7,12 @@ public interface SitePlacement {
   /** Returns whether this node holds a copy of the project that can serve reads. */
   boolean isLocal(long projectId);
 
+  /**
+   * Like {@link #isLocal}, but first waits briefly for the copy to reach the leader, so that a
+   * request can go to another node before it discovers a lag.
+   */
+  boolean confirmLocal(long projectId);
+
   /** Returns the project's shard, which is assigned on first use and never changes. */
   ShardLocation locate(long projectId);
 

@@ -12,7 +12,6 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardSnapshot;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,9 +49,6 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-forced-recovery-refuses-files.md",
-      message = "cannot store the upload")
   void storesFilesBeforeTheLostNodesAreReplaced() throws IOException {
     site.close();
     recoverSurvivor();
@@ -72,19 +68,16 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-forced-recovery-splits-move.md", message = "active copies")
   void servesProjectFromSourceIfTargetPredatesItsMove() throws IOException {
     assertRecoveryAfterMove(targetId, "before the move");
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-forced-recovery-splits-move.md", message = "active copies")
   void servesProjectFromTargetIfDirectoryPredatesItsMove() throws IOException {
     assertRecoveryAfterMove(SiteCluster.METADATA_SHARD_ID, "after the move");
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-forced-recovery-splits-move.md", message = "active copies")
   void deactivatesSourceThatPredatesTheMove() throws IOException {
     assertRecoveryAfterMove(sourceId, "after the move");
   }

@@ -12,7 +12,6 @@ import dev.legate.cluster.proto.StoredGenerations;
 import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
-import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -179,15 +178,12 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-damaged-raft-metadata.md", message = "Protocol message")
   void nodeRejoinsWithEveryMetadataFileDamaged() throws IOException {
     site.stop("c");
     Path data = site.getDataDirectory("c");
-    try (Stream<Path> paths =
-        Stream.concat(
-            Files.walk(data.resolve("raft")),
-            Stream.of(data.resolve(SiteBootstrap.TOPOLOGY_FILE)))) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+    try (Stream<Path> paths = Files.walk(data.resolve("raft"))) {
+      Stream<Path> topology = Stream.of(data.resolve(SiteBootstrap.TOPOLOGY_FILE));
+      for (Path file : Stream.concat(paths, topology).filter(Files::isRegularFile).toList()) {
         if (!file.getFileName().toString().startsWith("log_")) {
           Files.writeString(file, "term=q\u00ff", StandardCharsets.ISO_8859_1);
         }
@@ -200,7 +196,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-error-ends-thread.md", message = "catching up|confirm")
   void copyReopensAfterErrorInItsApplyingThread() {
     AtomicBoolean hasFailed = new AtomicBoolean();
     site.getNode("c")

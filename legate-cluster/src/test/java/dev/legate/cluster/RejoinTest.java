@@ -3,7 +3,6 @@ package dev.legate.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.admin.NodeDescription;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +14,6 @@ class RejoinTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(journal = "bug-node-never-rejoins.md", message = "not fulfilled")
   void nodeRejoinsAfterAnotherWasReplacedInItsAbsence() throws IOException {
     try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
       site.stop("c");
@@ -34,7 +32,6 @@ class RejoinTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-node-never-rejoins.md", message = "not fulfilled")
   void founderThatListsOnlyItselfRejoinsWithEmptyDisk() throws IOException {
     try (TestSite site = TestSite.create(directory, "a")) {
       site.write("a", 1, "key", "value");

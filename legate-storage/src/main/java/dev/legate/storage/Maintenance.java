@@ -257,7 +257,7 @@ final class Maintenance implements AutoCloseable {
     try {
       step.run();
       return true;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       if (!executor.isShutdown()) {
         logger.error("Failed: {}", description, e);
         resources.meters().maintenanceFailures().increment();

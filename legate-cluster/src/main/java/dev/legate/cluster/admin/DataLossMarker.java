@@ -8,17 +8,27 @@ import java.nio.file.Path;
 
 /**
  * A file that says that a shard continues from this node's copy, which may lack acknowledged
- * writes. It lasts until the node has told its site.
+ * writes. It lasts until the node has acted on it.
  */
 public final class DataLossMarker {
   private final Path dataDirectory;
   private final Path file;
   private volatile boolean present;
 
+  /** Opens the marker that lasts until the site's recovery has begun. */
   public DataLossMarker(Path dataDirectory) {
+    this(dataDirectory, "accepted-data-loss");
+  }
+
+  private DataLossMarker(Path dataDirectory, String fileName) {
     this.dataDirectory = dataDirectory;
-    file = dataDirectory.resolve("accepted-data-loss");
+    file = dataDirectory.resolve(fileName);
     present = Files.exists(file);
+  }
+
+  /** Opens the marker that lasts until the shards agree on where each project is. */
+  public static DataLossMarker ofPlacements(Path dataDirectory) {
+    return new DataLossMarker(dataDirectory, "unverified-placements");
   }
 
   public boolean isPresent() {

@@ -34,6 +34,7 @@ public final class ForcedRecovery {
 
   private final OfflineNode node;
   private final DataLossMarker dataLossMarker;
+  private final DataLossMarker placementMarker;
   private final String self;
   private final Set<String> lostNodes;
   private final SortedMap<Integer, Action> plan = new TreeMap<>();
@@ -43,6 +44,7 @@ public final class ForcedRecovery {
       throws IOException {
     node = new OfflineNode(settings, store);
     dataLossMarker = new DataLossMarker(settings.dataDirectory());
+    placementMarker = DataLossMarker.ofPlacements(settings.dataDirectory());
     self = settings.self().name();
     this.lostNodes = Set.copyOf(lostNodes);
     Topology topology = node.readTopology();
@@ -54,7 +56,8 @@ public final class ForcedRecovery {
       }
     }
     for (ShardPlacement shard : topology.getShardsList()) {
-      if (shard.getMembersList().contains(self) && node.getDirectory(shard.getId()).exists()) {
+      if (Placements.listHolders(shard).contains(self)
+          && node.getDirectory(shard.getId()).exists()) {
         planShard(shard);
       }
     }
@@ -75,7 +78,9 @@ public final class ForcedRecovery {
   }
 
   private void planShard(ShardPlacement shard) {
-    List<String> members = shard.getMembersList();
+    // The topology records a change of members only after it has ended.
+    List<String> applied = node.createApplier(shard.getId()).getMembership().getMembersList();
+    List<String> members = applied.isEmpty() ? shard.getMembersList() : applied;
     boolean hasHistory = node.getDirectory(shard.getId()).hasHistory();
     if (!Quorums.isMajority(
         members, member -> member.equals(self) ? hasHistory : !lostNodes.contains(member))) {
@@ -90,6 +95,7 @@ public final class ForcedRecovery {
 
   private void continueFromThisCopy(int shardId) throws IOException {
     dataLossMarker.create();
+    placementMarker.create();
     try {
       // Any of these entries may have been acknowledged.
       node.getDirectory(shardId).applyWholeLog(node.createApplier(shardId));

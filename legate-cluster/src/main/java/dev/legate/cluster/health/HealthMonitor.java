@@ -98,6 +98,11 @@ public final class HealthMonitor implements AutoCloseable {
     return findHealth(node).filter(health -> !health.getWithdrawn()).isPresent();
   }
 
+  /** Returns whether {@code node} is connected, and could serve requests. */
+  public boolean isReady(String node) {
+    return findHealth(node).filter(NodeHealth::getReady).isPresent();
+  }
+
   /** Returns the fraction of its usual load that {@code node} can take. */
   public double getWarmUpProgress(String node) {
     return findHealth(node).map(NodeHealth::getWarmUpProgress).orElse(0.0);

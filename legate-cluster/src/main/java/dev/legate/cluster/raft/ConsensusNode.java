@@ -17,6 +17,7 @@ import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.ProposalReply;
+import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.proto.VoteRequest;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.scheduler.PeriodicTask;
@@ -24,6 +25,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +89,7 @@ public final class ConsensusNode implements AutoCloseable {
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, executor, peers::findAddress);
-    heartbeats = new Heartbeats(nodeName(), groups, electionTimeout);
+    heartbeats = new Heartbeats(nodeName(), groups, electionTimeout, this::listNodesToReport);
     health =
         new HealthMonitor(
             nodeName(),
@@ -269,6 +271,12 @@ public final class ConsensusNode implements AutoCloseable {
         });
   }
 
+  private List<TopologyNode> listNodesToReport(String node) {
+    return health.getOwnHealth().getReady() && !health.isReady(node)
+        ? peers.listStoredNodes()
+        : List.of();
+  }
+
   private void runTick() {
     heartbeats.runTick(health, router);
   }
@@ -290,8 +298,11 @@ public final class ConsensusNode implements AutoCloseable {
     ByteString content = request.content();
     return switch (request.operation()) {
       case GET_STATUS -> encodeReply(getLocalStatus(groupId));
-      case PING ->
-          encodeReply(heartbeats.answerPing(NodePing.parseFrom(content), health.getOwnHealth()));
+      case PING -> {
+        NodePing ping = NodePing.parseFrom(content);
+        peers.addReportedNodes(ping.getNodesList());
+        yield encodeReply(heartbeats.answerPing(ping, health.getOwnHealth()));
+      }
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->
           getGroup(groupId).receiveProposal(content).thenApply(ProposalReply::toByteArray);

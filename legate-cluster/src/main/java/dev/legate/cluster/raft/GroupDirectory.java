@@ -23,6 +23,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of one group's member: its log, its ballot, its lineage, and a marker that its log has
@@ -32,6 +34,7 @@ public final class GroupDirectory {
   /** The lineage of a metadata shard that has never been restored or recovered by force. */
   public static final long FIRST_LINEAGE = 1;
 
+  private static final Logger logger = LoggerFactory.getLogger(GroupDirectory.class);
   private static final Pattern NAME = Pattern.compile("shard-(\\d+)");
   private static final Pattern LINEAGE_DIRECTORY_NAME =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -168,13 +171,18 @@ public final class GroupDirectory {
     return groupId;
   }
 
-  /** {@link RecoveryGuard} makes up for a file that is missing or empty. */
+  /** {@link RecoveryGuard} makes up for a file that is missing or damaged. */
   Ballot readBallot() throws IOException {
     Properties properties = new Properties();
-    properties.load(new ByteArrayInputStream(readLogFile(TERM_FILE)));
-    return new Ballot(
-        Long.parseLong(properties.getProperty("term", "0")),
-        properties.getProperty("votedFor", ""));
+    try {
+      properties.load(new ByteArrayInputStream(readLogFile(TERM_FILE)));
+      return new Ballot(
+          Long.parseLong(properties.getProperty("term", "0")),
+          properties.getProperty("votedFor", ""));
+    } catch (IllegalArgumentException e) {
+      logger.warn("Ignoring the damaged file {}", resolveLogFile(TERM_FILE), e);
+      return new Ballot(0, "");
+    }
   }
 
   void writeBallot(Ballot ballot) throws IOException {

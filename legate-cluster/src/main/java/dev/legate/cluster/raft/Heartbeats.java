@@ -7,11 +7,14 @@ import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.NodePingReply;
+import dev.legate.cluster.proto.TopologyNode;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The one timer and the one periodic message of a node's groups. The heartbeats of all groups
@@ -26,13 +29,19 @@ final class Heartbeats {
   private final String self;
   private final Map<Integer, RaftGroup> groups;
   private final ElectionTimeout timeout;
+  private final Function<String, List<TopologyNode>> nodesToReport;
   private final Set<String> pingedNodes = new HashSet<>();
   private final Multiset<String> pendingPings = ConcurrentHashMultiset.create();
   private Deadline nextTick = Deadline.after(Duration.ofDays(1));
   private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
   /** Serves the live view {@code groups}. */
-  Heartbeats(String self, Map<Integer, RaftGroup> groups, ElectionTimeout timeout) {
+  Heartbeats(
+      String self,
+      Map<Integer, RaftGroup> groups,
+      ElectionTimeout timeout,
+      Function<String, List<TopologyNode>> nodesToReport) {
+    this.nodesToReport = nodesToReport;
     this.self = self;
     this.groups = groups;
     this.timeout = timeout;
@@ -89,7 +98,8 @@ final class Heartbeats {
   }
 
   private PeerRequest createPing(String node) {
-    NodePing.Builder ping = NodePing.newBuilder().setSender(self);
+    NodePing.Builder ping =
+        NodePing.newBuilder().setSender(self).addAllNodes(nodesToReport.apply(node));
     groups.values().forEach(group -> group.createHeartbeat(node).ifPresent(ping::addGroups));
     return new PeerRequest(PeerRequest.Operation.PING, 0, ping.build().toByteArray());
   }

@@ -187,7 +187,7 @@ final class MemberRunner implements AutoCloseable {
         state = current;
         hasNewWrite = member.hasNewWrite();
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       stop(e);
       throw new IOException("the Raft member has failed", e);
     }
@@ -229,7 +229,7 @@ final class MemberRunner implements AutoCloseable {
       return access.run();
     } catch (LogStore.MissingEntryException e) {
       throw e;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       // Under the lock, because the next writer would take a failed sync for a successful one.
       stop(e);
       throw e;

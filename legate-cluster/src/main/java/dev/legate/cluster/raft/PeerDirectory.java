@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.proto.TopologyNode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,12 @@ public interface PeerDirectory {
 
   /** Notes the members of a group that a peer named, which may have joined the site recently. */
   void addReportedMembers(Collection<String> nodes);
+
+  /** Returns the nodes in this node's copy of the topology, with the addresses stored there. */
+  List<TopologyNode> listStoredNodes();
+
+  /** Notes the result of a peer's {@link #listStoredNodes}. */
+  void addReportedNodes(List<TopologyNode> nodes);
 
   /** Returns the nodes to ask about a group. Their answers name the actual members. */
   List<String> listExpectedMembers(int groupId);

@@ -27,7 +27,7 @@ public final class Quorums {
   }
 
   /** Returns whether the supporters decide for the membership that {@code status} reports. */
-  static boolean isQuorum(MemberStatus status, Predicate<String> supports) {
+  public static boolean isQuorum(MemberStatus status, Predicate<String> supports) {
     return getMembership(status).isQuorum(supports);
   }
 

@@ -358,7 +358,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
           entryApplier.applyEntries(runner.readCommitted(firstIndex, maxIndex));
           runner.runStep(member -> member.log().markApplied(applier.getAppliedPosition().index()));
         }
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         runner.stop(e);
       }
     }

@@ -9,7 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.DownloadRequest;
-import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.cluster.topology.Placements;
@@ -17,12 +17,14 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.StoredFile;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 
 /** Makes a large file durable on a majority of a shard before a log entry names it. */
 final class FileReplicator {
@@ -38,52 +40,61 @@ final class FileReplicator {
 
   private final int shardId;
   private final NodeContext context;
+  private final Supplier<Optional<MemberStatus>> localStatus;
 
   private final Cache<DownloadRequest, Boolean> recentlyReplicated =
       Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).build();
 
-  FileReplicator(int shardId, NodeContext context) {
+  FileReplicator(int shardId, NodeContext context, Supplier<Optional<MemberStatus>> localStatus) {
+    this.localStatus = localStatus;
     this.shardId = shardId;
     this.context = context;
   }
 
   /** Asks every holder to fetch the file. Those that are not needed finish in the background. */
-  void replicate(long projectId, StoredFile file, long lineage) {
-    DownloadRequest request =
-        ShardDownloads.createFileRequest(shardId, projectId, file).toBuilder()
-            .setLineage(lineage)
-            .build();
+  void replicate(long projectId, StoredFile file) {
+    DownloadRequest request = ShardDownloads.createFileRequest(shardId, projectId, file);
     if (recentlyReplicated.getIfPresent(request) != null) {
       return;
     }
     while (true) {
-      ShardPlacement placement = context.topology().getPlacement(shardId);
+      MemberStatus group = describeGroup();
       try {
-        replicateTo(placement, request);
+        replicateTo(group, request.toBuilder().setLineage(group.getLineage()).build());
         recentlyReplicated.put(request, true);
         return;
       } catch (RefusedException e) {
         // Nodes that have left the shard meanwhile refuse the file.
         context.topology().reload();
-        if (context
-            .topology()
-            .getPlacement(shardId)
-            .getMembersList()
-            .equals(placement.getMembersList())) {
+        if (Quorums.listAllMembers(describeGroup()).equals(Quorums.listAllMembers(group))) {
           throw e;
         }
       }
     }
   }
 
-  private void replicateTo(ShardPlacement placement, DownloadRequest request) {
+  /** Prefers Raft's members, because after a forced recovery the topology lists lost nodes. */
+  private MemberStatus describeGroup() {
+    return localStatus
+        .get()
+        .filter(MemberStatus::getRecovered)
+        .orElseGet(() ->
+            MemberStatus.newBuilder()
+                .addAllMembers(context.topology().getPlacement(shardId).getMembersList())
+                .build());
+  }
+
+  private void replicateTo(MemberStatus group, DownloadRequest request) {
+    Set<String> holders = Placements.listHolders(context.topology().getPlacement(shardId));
+    holders.addAll(Quorums.listAllMembers(group));
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    for (String node : Placements.listHolders(placement)) {
+    for (String node : holders) {
       Thread.startVirtualThread(() -> answers.add(requestPullWithRetries(node, request)));
     }
     try {
       waitForMajority(
-          placement,
+          group,
+          holders,
           answers,
           Deadline.after(
               TransferService.DISK_WORK_TIMEOUT.plusSeconds(
@@ -95,14 +106,13 @@ final class FileReplicator {
   }
 
   private void waitForMajority(
-      ShardPlacement placement, BlockingQueue<Answer> answers, Deadline deadline)
+      MemberStatus group, Set<String> holders, BlockingQueue<Answer> answers, Deadline deadline)
       throws InterruptedException {
-    Set<String> pending = Placements.listHolders(placement);
+    Set<String> pending = new HashSet<>(holders);
     Map<String, String> failures = new TreeMap<>();
     Stopwatch transfer = Stopwatch.createStarted();
-    while (!Quorums.isMajority(
-        placement.getMembersList(),
-        node -> !pending.contains(node) && !failures.containsKey(node))) {
+    while (!Quorums.isQuorum(
+        group, node -> !pending.contains(node) && !failures.containsKey(node))) {
       Answer answer =
           pending.isEmpty() ? null : answers.poll(deadline.getRemaining().toMillis(), MILLISECONDS);
       if (answer == null) {

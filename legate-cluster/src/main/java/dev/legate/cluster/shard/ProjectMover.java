@@ -153,7 +153,7 @@ public final class ProjectMover {
     }
   }
 
-  private static void dropCopy(Shard shard, ProjectPlacement copy) {
+  static void dropCopy(Shard shard, ProjectPlacement copy) {
     while (true) {
       submitStep(shard, copy, Kind.DROP);
       try (ShardHandle handle = shard.read()) {
@@ -171,7 +171,7 @@ public final class ProjectMover {
     }
   }
 
-  private static void submitStep(Shard shard, ProjectPlacement copy, Kind kind) {
+  static void submitStep(Shard shard, ProjectPlacement copy, Kind kind) {
     shard
         .submit(
             List.of(ProjectImporter.createStep(copy.getProjectId(), copy.getEpoch(), kind).build()))

@@ -8,6 +8,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.FormatVersion;
@@ -51,7 +52,11 @@ public final class Shard {
             context,
             client,
             () -> findCopy().map(local -> local.applier().getAppliedPosition()));
-    fileReplicator = new FileReplicator(id, context);
+    fileReplicator =
+        new FileReplicator(
+            id,
+            context,
+            () -> findCopy().flatMap(ShardCopy::findGroup).map(ConsensusGroup::getStatus));
     readTimer = context.meters().timer("legate.cluster.read");
   }
 
@@ -84,7 +89,7 @@ public final class Shard {
         throw new RefusedException(Refusal.Code.UNAVAILABLE, "cannot store the upload: " + e);
       }
     }
-    fileReplicator.replicate(projectId, file, local == null ? 0 : local.applier().getLineage());
+    fileReplicator.replicate(projectId, file);
   }
 
   /** Returns a snapshot with every write that was acknowledged before the call. */
@@ -127,6 +132,14 @@ public final class Shard {
     return local != null
         && local.isServing()
         && isSettledMember(context.topology().getPlacement(id), context.nodeName());
+  }
+
+  /** Like {@link #isServing}, after measuring the lag of the local copy. */
+  public boolean confirmServing() {
+    if (isServing()) {
+      findCopy().ifPresent(ShardCopy::measureLag);
+    }
+    return isServing();
   }
 
   public boolean isLeader() {

@@ -136,6 +136,15 @@ final class ShardCopy implements AutoCloseable {
         .or(() -> caughtUp ? Optional.empty() : Optional.of(lastFailure.orElse("catching up")));
   }
 
+  /** Does nothing on the leader, or without one, when no other copy would serve sooner. */
+  void measureLag() {
+    if (!leading && !client.isInOutage()) {
+      client
+          .confirmLeader(Deadline.after(LEADER_TIMEOUT))
+          .ifPresent(leader -> waitUntilCaughtUp(leader, Deadline.after(MAX_SERVING_LAG)));
+    }
+  }
+
   @CanIgnoreReturnValue
   boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
     Predicate<LogPosition> isCovered = position -> applier.covers(position, leader);

@@ -9,7 +9,6 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
-import dev.legate.cluster.proto.ProjectMove;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -75,16 +74,20 @@ public final class ProjectDirectory {
     return readAssignment(projectId).shardId();
   }
 
-  static Command createReassignment(ProjectMove move) {
-    ByteString assignment = ByteString.copyFromUtf8(move.getTarget() + "@" + move.getEpoch());
+  /** Bypasses the cache, and assigns no shard. */
+  public Optional<Assignment> findStoredAssignment(long projectId) {
+    return findAssignment(localCatalog, KEY_PREFIX + projectId);
+  }
+
+  public static Command createReassignment(List<Long> projectIds, Assignment assignment) {
+    ByteString value = ByteString.copyFromUtf8(assignment.shardId() + "@" + assignment.epoch());
     Command.Builder command = Command.newBuilder();
-    move.getBatchList()
-        .forEach(id ->
-            command
-                .getLocalWriteBuilder()
-                .addMutationsBuilder()
-                .setKey(KEY_PREFIX + id)
-                .setValue(assignment));
+    projectIds.forEach(id ->
+        command
+            .getLocalWriteBuilder()
+            .addMutationsBuilder()
+            .setKey(KEY_PREFIX + id)
+            .setValue(value));
     return command.build();
   }
 

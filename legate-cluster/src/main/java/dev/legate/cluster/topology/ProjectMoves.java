@@ -110,7 +110,12 @@ public final class ProjectMoves {
 
   public void commitBatch(ProjectMove batch) {
     changePhase(
-        batch, Phase.HANDING_OVER, Phase.COMMITTED, ProjectDirectory.createReassignment(batch));
+        batch,
+        Phase.HANDING_OVER,
+        Phase.COMMITTED,
+        ProjectDirectory.createReassignment(
+            batch.getBatchList(),
+            new ProjectDirectory.Assignment(batch.getTarget(), batch.getEpoch())));
   }
 
   /** Aborts the batch unless it has committed, and returns the shard that has its projects. */

@@ -26,7 +26,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
-/** This node's copy of the topology, completed by the addresses in its own settings. */
+/**
+ * This node's copy of the topology, completed by the addresses in its own settings and those that
+ * peers report.
+ */
 public final class SiteTopology implements PeerDirectory {
   private static final String KEY = "cluster/topology";
   private static final int MAX_UPDATE_ATTEMPTS = 20;
@@ -37,6 +40,7 @@ public final class SiteTopology implements PeerDirectory {
   /** Lets an outdated copy accept the log entries of a leader that it does not list yet. */
   private final Set<String> reportedMembers = ConcurrentHashMap.newKeySet();
 
+  private final Map<String, NodeAddress> reportedAddresses = new ConcurrentHashMap<>();
   private volatile Topology topology;
 
   public SiteTopology(NodeSettings settings, ProjectView localCatalog) {
@@ -114,6 +118,7 @@ public final class SiteTopology implements PeerDirectory {
   public void reloadCurrent() {
     reload();
     reportedMembers.clear();
+    reportedAddresses.clear();
   }
 
   /** Returns a placement without members for a shard that this copy does not have. */
@@ -136,6 +141,7 @@ public final class SiteTopology implements PeerDirectory {
   public Optional<NodeAddress> findAddress(String node) {
     return Optional.ofNullable(configuredNodes.get(node))
         .or(() -> Placements.findNode(topology, node).map(SiteTopology::toAddress))
+        .or(() -> Optional.ofNullable(reportedAddresses.get(node)))
         .filter(_ -> !isRemoved(node));
   }
 
@@ -152,11 +158,25 @@ public final class SiteTopology implements PeerDirectory {
   }
 
   @Override
+  public List<TopologyNode> listStoredNodes() {
+    return topology.getNodesList();
+  }
+
+  @Override
+  public void addReportedNodes(List<TopologyNode> nodes) {
+    for (TopologyNode node : nodes) {
+      reportedAddresses.put(node.getName(), toAddress(node));
+      reportedMembers.add(node.getName());
+    }
+  }
+
+  @Override
   public List<String> listExpectedMembers(int shardId) {
     Set<String> nodes = Placements.listHolders(getPlacement(shardId));
     if (shardId == SiteCluster.METADATA_SHARD_ID) {
       // Every voter that this copy names may have been replaced since.
       nodes.addAll(configuredNodes.keySet());
+      nodes.addAll(reportedAddresses.keySet());
       nodes.removeIf(this::isRemoved);
     }
     return List.copyOf(nodes);

@@ -58,6 +58,10 @@ public final class ProjectPlacements {
     }
   }
 
+  public static List<ProjectPlacement> listPlacements(KeyValueReader shard) {
+    return new Tables(shard, ShardView.SHARD_TABLES_ID).list(PLACEMENTS, Key.EMPTY);
+  }
+
   /** Returns the copies that have yet to be activated or dropped. */
   public static List<ProjectPlacement> listUnsettled(KeyValueReader shard) {
     return new Tables(shard, ShardView.SHARD_TABLES_ID).list(UNSETTLED, Key.EMPTY);
@@ -98,8 +102,9 @@ public final class ProjectPlacements {
             setIndexed(project, true);
             yield State.ACTIVE;
           }
+          // A partly deleted copy is as incomplete as a partly imported one.
           case DROP, UNRECOGNIZED ->
-              LogRetention.deleteSomeRows(buffer, project) ? State.ABSENT : current.getState();
+              LogRetention.deleteSomeRows(buffer, project) ? State.ABSENT : State.INCOMING;
         };
     putPlacement(
         project.withProject(ShardView.SHARD_TABLES_ID),

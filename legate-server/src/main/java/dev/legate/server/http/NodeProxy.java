@@ -77,7 +77,7 @@ final class NodeProxy {
    */
   boolean forwardUnlessLocal(RequestContext request, Route route) throws IOException {
     long projectId = request.access().projectId();
-    boolean isLocal = cluster.isLocal(projectId);
+    boolean isLocal = cluster.confirmLocal(projectId);
     boolean isGit = route.client() == Route.Client.GIT;
     boolean isPush = isGit && formatTarget(request.http().req()).endsWith("git-receive-pack");
     if (isPush || (isGit && !isLocal)) {

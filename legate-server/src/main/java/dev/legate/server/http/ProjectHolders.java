@@ -45,7 +45,7 @@ public final class ProjectHolders {
       SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
       throws IOException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
-    while (forwarder.hasConsumedRequest() || !cluster.isLocal(access.projectId())) {
+    while (forwarder.hasConsumedRequest() || !cluster.confirmLocal(access.projectId())) {
       List<String> candidates = new ArrayList<>(cluster.locate(access.projectId()).nodes());
       if (!forwarder.hasConsumedRequest()) {
         candidates.remove(cluster.nodeName());

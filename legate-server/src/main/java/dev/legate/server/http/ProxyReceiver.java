@@ -74,7 +74,7 @@ final class ProxyReceiver {
     try {
       ConnectionMetaData current = connection;
       ProxyRequestHead head = firstPart.getHead();
-      if (current == null || !cluster.isLocal(head.getProjectId())) {
+      if (current == null || !cluster.confirmLocal(head.getProjectId())) {
         return false;
       }
       if (!firstPart.getLast()) {

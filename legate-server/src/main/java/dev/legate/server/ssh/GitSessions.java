@@ -164,7 +164,7 @@ final class GitSessions {
       return;
     }
     ProjectAccess access = authorize(head.getSession());
-    if (cluster.isLocal(access.projectId())) {
+    if (cluster.confirmLocal(access.projectId())) {
       stream.send(GitSessionPart.getDefaultInstance(), idleTimeout);
       var relay = new RelayStreams(stream, idleTimeout);
       serveLocally(access, head.getSession(), relay.openInput(), relay.openOutput());

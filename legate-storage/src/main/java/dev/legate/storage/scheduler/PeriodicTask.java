@@ -121,7 +121,7 @@ public final class PeriodicTask implements AutoCloseable {
       lastSuccessNanos = clock.readNanos();
       reportedOutage = "";
       return true;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       logFailure(e);
       return false;
     }
@@ -137,7 +137,7 @@ public final class PeriodicTask implements AutoCloseable {
   }
 
   /** A cut can last for days, so an outage is reported once. */
-  private void logFailure(Exception failure) {
+  private void logFailure(Throwable failure) {
     long nowNanos = clock.readNanos();
     if (closed || nowNanos - nextWarningNanos < 0) {
       return;

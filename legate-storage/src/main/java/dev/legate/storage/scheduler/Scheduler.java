@@ -117,7 +117,7 @@ public final class Scheduler implements AutoCloseable {
   private void runAndLog(String name, Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       // An outage is logged where it is detected.
       if (Outage.isOutage(e) || !isRunning()) {
         logger.debug("Task \"{}\" did not complete", name, e);

@@ -4,7 +4,6 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -47,7 +46,6 @@ class SchedulerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-error-ends-thread.md", message = "second step")
   void repeatsStepThatThrewAnError() throws InterruptedException {
     CountDownLatch steps = new CountDownLatch(2);
     try (Scheduler running = Scheduler.withSystemClock()) {

@@ -14,7 +14,6 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +77,6 @@ class StalledDiskTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lagging-copy-refuses.md", message = "catching up")
   void laggingCopyPassesFirstRequestToAnotherNode() throws IOException {
     TrackedBranch branch = new TrackedBranch(user, project, "main");
     branch.push(site);
