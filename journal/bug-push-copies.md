@@ -20,13 +20,16 @@ deletion reports `outcome unknown`. Outcomes stay 48 times as long. Longer is no
 **Tests.** `ProxiedPushTest`: `acknowledgesRepeatByGitWithCustomUserAgent`, `delayedCopyHasNoEffectAfterAnyNumberOfRefusals` and
 `acknowledgesOnlyOneOfTwoEqualDeletions`. `RequestTableTest.admitsTheNextRunOfAPushThatMayBeALateCopy`.
 
-## What no rule can separate
+## Still open
+
+In each case a copy and a new push are the same bytes. `RequestTableTest` has expected failures for the first two.
 
 - **Two concurrent equal creations or updates** of one user are the same bytes as a push and Git's repeat of it. Both are acknowledged while
   the ref has the pushed value. That is the result of a serial order: had the second push started after the first, Git would have
   found the ref up to date and exited with 0, also with `--force-with-lease=NAME:`. A second deletion fails in every order, which is why it
   is unknown. A lock that is built on creating a ref needs a distinct commit for each client, on any Git server.
+- **A copy after 24 hours** counts as new.
 - **Five runs of one push** include two with the same two bits. One of them must be forgotten, or the user could never push it again.
-  We forget earlier runs first, because the user has since asked for the same effect again.
+  We forget each run but the latest after four generations, because the user has since asked for the same effect again.
 - **JGit and libgit2** request neither `report-status-v2` nor, reliably, the two bits. Treating their equal pushes as copies would fail
   ordinary retries, so each counts as new. A proxy must not repeat their requests, and the HAProxy example does not.

@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -204,6 +205,28 @@ class RequestTableTest extends TwoSiteFixture {
     frankfurt.deliverTo(bangalore);
     assertThat(bangalore.view().requests().hasEffect(KEY)).isTrue();
     assertThat(bangalore.accept(step.toBuilder())).isEqualTo(result);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-copies.md", message = "the second creation")
+  void acknowledgesOnlyOneOfTwoEqualCreations() {
+    frankfurt.accept(buildCopy(0, 0));
+
+    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy())
+        .as("the outcome of the second creation is unknown")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-copies.md", message = "the deleted branch")
+  void copyHasNoEffectAfterItsOutcomeExpires() {
+    frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 0));
+    expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
+
+    frankfurt.apply(buildCopy(0, 0));
+
+    assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
   }
 
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {
