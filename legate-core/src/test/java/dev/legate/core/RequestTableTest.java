@@ -229,6 +229,24 @@ class RequestTableTest extends TwoSiteFixture {
     assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-reruns-never-succeed.md", message = "run this push again")
+  void asksOnlyOnceToRunEachOfFourRefusedPushesAgain() {
+    for (int round = 0; round < 3; round++) {
+      for (int residue = 0; residue < 4; residue++) {
+        String branch = "branch" + residue;
+        Command.Builder push = buildCopy(residue, 0).setPush(frankfurt.buildPush(branch, 2).getPush());
+        push.getPushPartBuilder().setContentId(branch);
+        if (round == 2) {
+          assertThat(frankfurt.accept(push).getSequence()).isPositive();
+        } else {
+          frankfurt.accept(buildClose(push.clone()));
+          frankfurt.expectRefusal(push, Code.CONFLICT);
+        }
+      }
+    }
+  }
+
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {
     return request.toBuilder()
         .setRequestId("copy-" + copyCount++)

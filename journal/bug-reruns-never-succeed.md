@@ -1,0 +1,1 @@
+# Open: four pushes that are run again in order never succeed
