@@ -11,7 +11,7 @@
 **Fix.**
 
 - Every HTTP advertisement carries the generation. Git 2.29 or later is also recognized by the form of its capability list.
-- The outcome of the latest run of a push matches every generation with its residue, for 24 hours.
+- The outcome of the latest run of a push also matches in [one later generation](bug-reruns-never-succeed.md) with its residue, for 24 hours.
 - The copy of a deletion is never acknowledged.
 
 **Cost.** A user who runs an equal push again after exactly 4, 8, … generations is told to run it once more. Git's repeat of a

@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import dev.legate.core.proto.RequestStep;
 import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.request.PushCopies;
 import dev.legate.core.request.RepeatableIds;
+import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -230,12 +230,12 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reruns-never-succeed.md", message = "run this push again")
   void asksOnlyOnceToRunEachOfFourRefusedPushesAgain() {
     for (int round = 0; round < 3; round++) {
       for (int residue = 0; residue < 4; residue++) {
         String branch = "branch" + residue;
-        Command.Builder push = buildCopy(residue, 0).setPush(frankfurt.buildPush(branch, 2).getPush());
+        Command.Builder push =
+            buildCopy(residue, 0).setPush(frankfurt.buildPush(branch, 2).getPush());
         push.getPushPartBuilder().setContentId(branch);
         if (round == 2) {
           assertThat(frankfurt.accept(push).getSequence()).isPositive();

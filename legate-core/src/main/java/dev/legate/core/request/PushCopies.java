@@ -83,13 +83,18 @@ public final class PushCopies {
   void closePush(Command command, String reason) {
     PushPart part = command.getPushPart();
     PushOutcome outcome = view.getPushOutcome(command);
+    long generation = view.expandGeneration(command.getActor(), part);
+    PushOutcome.Builder closed = outcome.toBuilder();
     if (!outcome.hasCloseReason()) {
-      putOutcome(
-          part,
-          outcome.toBuilder().setCloseReason(reason),
-          command.getTimeMillis() + RETENTION.toMillis());
+      closed.setCloseReason(reason);
     }
-    endGeneration(command.getActor().getUserId(), view.expandGeneration(command.getActor(), part));
+    if (outcome.getGeneration() != generation) {
+      closed.setRerunGeneration(generation);
+    }
+    if (!closed.build().equals(outcome)) {
+      putOutcome(part, closed, command.getTimeMillis() + RETENTION.toMillis());
+    }
+    endGeneration(command.getActor().getUserId(), generation);
   }
 
   private void putOutcome(PushPart part, PushOutcome.Builder outcome, long expiryMillis) {

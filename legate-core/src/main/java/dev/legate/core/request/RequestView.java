@@ -61,13 +61,18 @@ public final class RequestView {
 
   /**
    * Returns what all copies have done of the push that {@code command} is a part of. The latest run
-   * of a push counts in every generation with its residue, because a copy can be that late.
+   * of a push also counts in one later generation with its residue, because a copy can be that
+   * late.
    */
   public PushOutcome getPushOutcome(CommandOrBuilder command) {
     PushPart part = command.getPushPart();
     long generation = expandGeneration(command.getActor(), part);
     return findOutcome(part, part.getGeneration().getResidue())
-        .filter(outcome -> outcome.getGeneration() == generation || isLatestRun(part, outcome))
+        .filter(outcome ->
+            outcome.getGeneration() == generation
+                || (outcome.hasRerunGeneration()
+                    ? outcome.getRerunGeneration() == generation
+                    : isLatestRun(part, outcome)))
         .or(() -> findOutcome(part, generation).filter(old -> old.getGeneration() == generation))
         .orElseGet(() -> PushOutcome.newBuilder().setGeneration(generation).build());
   }
