@@ -52,6 +52,8 @@ final class PushCopyClient {
     if (original.error().startsWith("HTTP ")) {
       return;
     }
+    // Only this copy can be acknowledged, because the deletion removes the push's effect.
+    var _ = request.send(context.openSession(project), new CopyPush(change));
     RefCommand deletion = new RefCommand(creation.ref(), id, ObjectId.zeroId());
     branches.sendPush(project, List.of(deletion), new PackBuilder(), /* discardsCommits= */ true);
     var _ = request.send(context.openSession(project), new CopyPush(change));
