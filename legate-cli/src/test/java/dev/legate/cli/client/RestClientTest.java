@@ -8,10 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +58,27 @@ class RestClientTest {
     assertThatThrownBy(() -> client.put("/merge", null))
         .isInstanceOf(RestException.class)
         .hasMessage("frankfurt is disconnected (HTTP 503 from /merge)");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-one-fault-blocks-backups.md", message = "sent nothing")
+  void failsReadOfBodyThatFallsSilent() throws IOException {
+    server.createContext(
+        "/silent",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write(0);
+          exchange.getResponseBody().flush();
+        });
+
+    try (InputStream body =
+        client
+            .withTimeout(Duration.ofMillis(200))
+            .openStream(client.newRequest("/silent").build())) {
+      FutureTask<byte[]> read = new FutureTask<>(body::readAllBytes);
+      Thread.startVirtualThread(read);
+      assertThatThrownBy(() -> read.get(15, TimeUnit.SECONDS)).hasMessageContaining("sent nothing");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.legate.cluster.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.proto.NodeHealth;
+import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -60,6 +61,17 @@ class WithdrawalPolicyTest {
 
     own.setDiskLatencyMicros(50_000);
     assertThat(evaluateAfter(INTERVAL)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-unreachable-leader.md", message = "withdrawn")
+  void withdrawsWhenNoPeerCanConnectToIt() {
+    first.setReady(false).removeLinkLatencyMicros("b");
+    assertThat(evaluateAfter(Duration.ofSeconds(3))).isFalse();
+
+    last.setReady(false).removeLinkLatencyMicros("b");
+    assertThat(evaluateAfter(INTERVAL)).isFalse();
+    assertThat(evaluateAfter(Duration.ofSeconds(3))).as("withdrawn").isTrue();
   }
 
   @Test
