@@ -37,6 +37,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -291,6 +292,16 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public boolean isHealthy(String nodeName) {
     return context.consensus().health().isHealthy(nodeName);
+  }
+
+  @Override
+  public boolean isConnected(String nodeName) {
+    return context.consensus().health().isConnected(nodeName);
+  }
+
+  @Override
+  public Instant getMajorityTime() {
+    return context.consensus().health().getMajorityTime();
   }
 
   @Override

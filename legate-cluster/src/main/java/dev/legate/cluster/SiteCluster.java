@@ -2,6 +2,7 @@ package dev.legate.cluster;
 
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.core.stream.RecordParts;
+import java.time.Instant;
 
 /**
  * One site, seen as a durable, linearizable state machine for each project.
@@ -27,4 +28,10 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
   boolean isDiskBehind();
 
   DataLossMarker dataLossMarker();
+
+  /** Returns a time that one wrong clock cannot advance, for deciding what has expired. */
+  Instant getMajorityTime();
+
+  /** Returns whether the node answers pings, even if it is slow. */
+  boolean isConnected(String nodeName);
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupWriter;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DamagedBackupTest {
   @Test
-  @ExpectedFailure(journal = "bug-one-fault-blocks-backups.md", message = "blobs")
   void backupsContinueAfterDamageToManifestsAndChunks(@TempDir Path directory) throws IOException {
     Path root = directory.resolve("backups");
     BackupDirectory backups = new BackupDirectory(root);

@@ -9,7 +9,6 @@ import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +26,6 @@ class ShardMoveTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(journal = "bug-move-leaves-one-file-copy.md", message = "the leaving copy")
   void leavingNodeKeepsItsCopyUntilMostNewMembersHaveApplied() throws IOException {
     CountDownLatch resumption = new CountDownLatch(1);
     AtomicBoolean isBlocked = new AtomicBoolean();
@@ -64,9 +62,6 @@ class ShardMoveTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-move-depends-on-staying-member.md",
-      message = "a leaving member serves")
   void shardServesAndMovesWithoutItsOnlyStayingMember() throws IOException {
     try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
       site.write("b", PROJECT_ID, "key", "value");
@@ -88,7 +83,9 @@ class ShardMoveTest {
           });
       leaving.syncCatalog();
 
-      assertThat(leaving.isLocal(PROJECT_ID)).as("a leaving member serves").isTrue();
+      await("a leaving member serves")
+          .atMost(TestSite.TIMEOUT)
+          .until(() -> leaving.isLocal(PROJECT_ID));
       site.start("d", "e");
       TestSite.waitUntil(() -> !leaving.locate(PROJECT_ID).nodes().contains("b"));
     }

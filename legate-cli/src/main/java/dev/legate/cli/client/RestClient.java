@@ -66,7 +66,10 @@ public final class RestClient {
     return baseUrl;
   }
 
-  /** Returns a client that waits {@code timeout} for the headers of each response. */
+  /**
+   * Returns a client that waits {@code timeout} for the headers of each response, and for each read
+   * of a stream.
+   */
   public RestClient withTimeout(Duration timeout) {
     return new RestClient(baseUrl, token, timeout);
   }
@@ -155,10 +158,11 @@ public final class RestClient {
   /** Returns the body of a successful response without buffering it. The caller closes it. */
   public InputStream openStream(HttpRequest request) throws IOException {
     HttpResponse<InputStream> response = exchange(request, BodyHandlers.ofInputStream());
+    InputStream body = new TimedInputStream(response.body(), timeout);
     if (response.statusCode() / 100 == 2) {
-      return response.body();
+      return body;
     }
-    try (InputStream body = response.body()) {
+    try (body) {
       throw new RestException(toRestResponse(response, new String(body.readAllBytes(), UTF_8)));
     }
   }

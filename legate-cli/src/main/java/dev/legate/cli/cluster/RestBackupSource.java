@@ -17,7 +17,11 @@ record RestBackupSource(RestClient client) implements BackupSource {
 
   @Override
   public Plan planBackup() throws IOException {
-    return Json.MAPPER.treeToValue(client.post(BACKUPS, null), Plan.class);
+    try (InputStream plan =
+        client.openStream(
+            client.newRequest(BACKUPS).POST(HttpRequest.BodyPublishers.noBody()).build())) {
+      return Json.MAPPER.readValue(plan, Plan.class);
+    }
   }
 
   @Override

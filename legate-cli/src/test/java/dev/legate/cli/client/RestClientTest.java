@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -61,7 +60,6 @@ class RestClientTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-one-fault-blocks-backups.md", message = "sent nothing")
   void failsReadOfBodyThatFallsSilent() throws IOException {
     server.createContext(
         "/silent",

@@ -9,6 +9,7 @@ import dev.legate.cluster.proto.BackupManifest.Blob;
 import dev.legate.core.FormatVersion;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Disk;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -94,7 +95,10 @@ public final class BackupDirectory {
     Set<String> neededHashes = new HashSet<>();
     for (Blob chunk : listChunks(files.subList(firstKeptIndex, files.size()))) {
       neededHashes.add(chunk.getSha256());
-      StateChunks.listFiles(blobs, chunk).forEach(file -> neededHashes.add(file.getSha256()));
+      // Without the chunk, no restore can use the files that only it names.
+      if (verifyBlob(chunk)) {
+        StateChunks.listFiles(blobs, chunk).forEach(file -> neededHashes.add(file.getSha256()));
+      }
     }
     for (Path file : files.subList(0, firstKeptIndex)) {
       Files.delete(file);
@@ -148,8 +152,31 @@ public final class BackupDirectory {
   }
 
   Optional<BackupManifest> findLatestManifest() throws IOException {
-    List<Path> files = listManifestFiles();
-    return files.isEmpty() ? Optional.empty() : Optional.of(readManifest(files.getLast()));
+    for (Path file : listManifestFiles().reversed()) {
+      if (isIntactManifest(file)) {
+        return Optional.of(readManifest(file));
+      }
+    }
+    return Optional.empty();
+  }
+
+  void quarantineDamagedManifests() throws IOException {
+    for (Path file : listManifestFiles()) {
+      if (!isIntactManifest(file)) {
+        DurableFiles.move(file, Path.of(file + ".damaged"));
+      }
+    }
+  }
+
+  /** Throws if the file cannot be read, which does not prove damage. */
+  private static boolean isIntactManifest(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   Path addManifest(BackupManifest manifest) throws IOException {

@@ -107,6 +107,7 @@ public final class BackupWriter {
                 .setBackupId(GroupDirectory.generateLineage())
                 .putAllShards(copiedShards)
                 .build());
+    directory.quarantineDamagedManifests();
     return new Result(file, plan.site(), totalBytes.get(), addedBytes.get());
   }
 

@@ -7,6 +7,7 @@ import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,6 +105,20 @@ public final class HealthMonitor implements AutoCloseable {
     return findHealth(node).filter(NodeHealth::getReady).isPresent();
   }
 
+  /** Returns the latest time that the clocks of most connected nodes have reached. */
+  public Instant getMajorityTime() {
+    long[] times =
+        LongStream.concat(
+                LongStream.of(System.currentTimeMillis()),
+                links.values().stream()
+                    .flatMap(link -> link.findReport().stream())
+                    .mapToLong(NodeHealth::getWallClockMillis))
+            .filter(millis -> millis != 0)
+            .sorted()
+            .toArray();
+    return Instant.ofEpochMilli(times[(times.length - 1) / 2]);
+  }
+
   /** Returns the fraction of its usual load that {@code node} can take. */
   public double getWarmUpProgress(String node) {
     return findHealth(node).map(NodeHealth::getWarmUpProgress).orElse(0.0);
@@ -161,6 +177,7 @@ public final class HealthMonitor implements AutoCloseable {
     NodeHealth.Builder health =
         own.toBuilder()
             .setReady(readiness.getAsBoolean())
+            .setWallClockMillis(System.currentTimeMillis())
             .setDiskLatencyMicros(disk.computeLatencyMicros())
             .clearLinkLatencyMicros();
     if (health.getReady()) {

@@ -1,5 +1,6 @@
 package dev.legate.cluster.health;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.legate.cluster.proto.NodeHealth;
 import java.time.Duration;
@@ -24,11 +25,13 @@ final class WithdrawalPolicy {
   private static final Duration TOLERANCE_TIME = Duration.ofMinutes(2);
 
   private static final int MAX_DISK_TOLERANCE = 8;
+  private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(2);
 
   private final String self;
   private Optional<String> reason = Optional.empty();
   private Duration healthyTime = Duration.ZERO;
   private Duration slowDiskTime = Duration.ZERO;
+  private Duration unreachableTime = Duration.ZERO;
   private int diskTolerance = 1;
 
   WithdrawalPolicy(String self) {
@@ -44,6 +47,15 @@ final class WithdrawalPolicy {
    */
   Optional<String> evaluateHealth(
       NodeHealth own, Map<String, NodeHealth> peers, int nodeCount, Duration elapsed) {
+    unreachableTime =
+        isUnreachable(own, peers.values(), nodeCount)
+            ? unreachableTime.plus(elapsed)
+            : Duration.ZERO;
+    // One long round is this node's own pause. The peers need not be ready, because this node may
+    // lead the shard that they wait for.
+    if (unreachableTime.compareTo(Comparators.max(MAX_UNREACHABLE_TIME, elapsed)) > 0) {
+      return Optional.of("no peer can connect to it");
+    }
     Optional<String> diskProblem =
         compareLatency(
             "disk",
@@ -83,6 +95,13 @@ final class WithdrawalPolicy {
     } else if (healthyTime.compareTo(TOLERANCE_TIME) >= 0) {
       diskTolerance = 1;
     }
+  }
+
+  private boolean isUnreachable(NodeHealth own, Collection<NodeHealth> peers, int nodeCount) {
+    return (own.getReady() || own.getWithdrawn())
+        && peers.stream().noneMatch(peer -> peer.containsLinkLatencyMicros(self))
+        && peers.stream().filter(peer -> peer.getLinkLatencyMicrosCount() > 0).count()
+            > nodeCount / 2;
   }
 
   private Optional<String> findNetworkProblem(NodeHealth own, Collection<NodeHealth> peers) {

@@ -42,7 +42,7 @@ final class FileReplicator {
   private final NodeContext context;
   private final Supplier<Optional<MemberStatus>> localStatus;
 
-  private final Cache<DownloadRequest, Boolean> recentlyReplicated =
+  private final Cache<DownloadRequest, Set<String>> recentlyReplicated =
       Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).build();
 
   FileReplicator(int shardId, NodeContext context, Supplier<Optional<MemberStatus>> localStatus) {
@@ -54,15 +54,18 @@ final class FileReplicator {
   /** Asks every holder to fetch the file. Those that are not needed finish in the background. */
   void replicate(long projectId, StoredFile file) {
     DownloadRequest request = ShardDownloads.createFileRequest(shardId, projectId, file);
-    if (recentlyReplicated.getIfPresent(request) != null) {
+    if (Quorums.listAllMembers(describeGroup()).equals(recentlyReplicated.getIfPresent(request))) {
       return;
     }
     while (true) {
       MemberStatus group = describeGroup();
       try {
         replicateTo(group, request.toBuilder().setLineage(group.getLineage()).build());
-        recentlyReplicated.put(request, true);
-        return;
+        // A majority of the previous members need not be one of the present members.
+        if (Quorums.listAllMembers(describeGroup()).equals(Quorums.listAllMembers(group))) {
+          recentlyReplicated.put(request, Quorums.listAllMembers(group));
+          return;
+        }
       } catch (RefusedException e) {
         // Nodes that have left the shard meanwhile refuse the file.
         context.topology().reload();

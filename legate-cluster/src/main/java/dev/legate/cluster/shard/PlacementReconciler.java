@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.MemberStatus;
@@ -122,8 +123,7 @@ public final class PlacementReconciler {
     List<String> desired = listDesiredMembers(shardId);
     List<String> members = new ArrayList<>(status.getMembersList());
     List<String> staying = members.stream().filter(desired::contains).toList();
-    if (!desired.contains(context.nodeName()) && !staying.isEmpty()) {
-      transferToAny(shardId, group, status, staying);
+    if (!desired.contains(context.nodeName()) && transferToAny(shardId, group, status, staying)) {
       return;
     }
     List<String> missing = desired.stream().filter(node -> !members.contains(node)).toList();
@@ -197,7 +197,9 @@ public final class PlacementReconciler {
     }
   }
 
-  private void transferToAny(
+  /** Returns false if none of {@code candidates} could lead. */
+  @CanIgnoreReturnValue
+  private boolean transferToAny(
       int shardId, ConsensusGroup group, MemberStatus status, List<String> candidates)
       throws IOException {
     List<String> others = new ArrayList<>(candidates);
@@ -213,6 +215,7 @@ public final class PlacementReconciler {
     if (successor.isPresent()) {
       group.transferLeadership(successor.get().getNode());
     }
+    return successor.isPresent();
   }
 
   /** Returns the status of {@code node} if it is another member that could lead. */

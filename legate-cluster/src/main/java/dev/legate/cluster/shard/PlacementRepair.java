@@ -85,6 +85,10 @@ public final class PlacementRepair {
       changed |= repairProject(project.getKey(), project.getValue(), epoch);
     }
     if (!changed) {
+      SiteTopology.update(
+          cluster,
+          Command.getDefaultInstance(),
+          current -> current.toBuilder().clearMovesHeldAtMillis().build());
       marker.delete();
     }
   }

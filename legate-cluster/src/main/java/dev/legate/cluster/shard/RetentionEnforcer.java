@@ -63,7 +63,7 @@ public final class RetentionEnforcer {
   }
 
   public void trimLogs() {
-    Instant now = Instant.now();
+    Instant now = cluster.getMajorityTime();
     TrimLog trim =
         TrimLog.newBuilder()
             .setPayloadsBeforeMillis(now.minus(config.payloadRetention()).toEpochMilli())
@@ -76,7 +76,7 @@ public final class RetentionEnforcer {
 
   /** Deletes the expired rows of the request tables. */
   public void expireRequests() {
-    long nowMillis = Instant.now().toEpochMilli();
+    long nowMillis = cluster.getMajorityTime().toEpochMilli();
     for (int shardId : listLedShards()) {
       while (deleteExpiredRequests(shardId, nowMillis)) {}
     }

@@ -22,7 +22,6 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -214,10 +213,15 @@ public final class Shard {
     this.copy = copy;
   }
 
-  /** A member that is being replaced stops receiving entries at a moment that it cannot know. */
-  private static boolean isSettledMember(ShardPlacement placement, String node) {
+  /**
+   * A member that is being replaced stops receiving entries at a moment that it cannot know, so it
+   * serves only if no staying member is healthy.
+   */
+  private boolean isSettledMember(ShardPlacement placement, String node) {
     if (placement.getTargetMembersCount() == 0
-        || Collections.disjoint(placement.getMembersList(), placement.getTargetMembersList())) {
+        || placement.getMembersList().stream()
+            .filter(placement.getTargetMembersList()::contains)
+            .noneMatch(context.consensus().health()::isHealthy)) {
       return Placements.listHolders(placement).contains(node);
     }
     return placement.getMembersList().contains(node)

@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
@@ -14,7 +15,9 @@ import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.raft.Quorums;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -36,6 +39,9 @@ public final class TopologyController {
   private final ConsensusNode consensus;
   private final IntFunction<GroupClient> clients;
   private final Optional<Topology> foundingTopology;
+
+  /** By shard ID: the commit index when a move's membership was first seen complete. */
+  private final Map<Integer, Long> requiredIndexes = new HashMap<>();
 
   /** The input rarely changes between rounds, and a plan compares every copy with every node. */
   private final LoadingCache<PlacementPlanner.Input, Topology> plans =
@@ -61,6 +67,7 @@ public final class TopologyController {
   /** Records the steps that have finished, or else starts the next ones. */
   public void advance() {
     if (!cluster.isLeader(SiteCluster.METADATA_SHARD_ID)) {
+      requiredIndexes.clear();
       return;
     }
     Topology current = topology.get();
@@ -103,6 +110,7 @@ public final class TopologyController {
   }
 
   private Topology recordProgress(Topology current) {
+    requiredIndexes.keySet().removeIf(id -> current.getShards(id).getTargetMembersCount() == 0);
     Topology.Builder updated = current.toBuilder();
     for (ShardPlacement.Builder shard : updated.getShardsBuilderList()) {
       List<String> desired = List.copyOf(Placements.listDesiredMembers(shard));
@@ -121,7 +129,21 @@ public final class TopologyController {
         .filter(leader -> !shard.getCreating() || leader.getLineage() == shard.getFoundingLineage())
         .filter(Quorums::hasSettledMembership)
         .filter(leader -> Set.copyOf(leader.getMembersList()).equals(Set.copyOf(members)))
+        .filter(leader -> shard.getCreating() || hasMajorityApplied(shard.getId(), leader))
         .isPresent();
+  }
+
+  /** A member fetches files only as it applies, and the end of a move deletes the old copies. */
+  private boolean hasMajorityApplied(int shardId, MemberStatus leader) {
+    long requiredIndex = requiredIndexes.computeIfAbsent(shardId, _ -> leader.getCommitIndex());
+    return Quorums.isQuorum(
+        leader,
+        node ->
+            (consensus.health().isConnected(node) || consensus.health().findRelay(node).isPresent())
+                && consensus
+                    .tryFetchStatus(node, shardId)
+                    .filter(status -> status.getAppliedIndex() >= requiredIndex)
+                    .isPresent());
   }
 
   private boolean isReachable(String node) {

@@ -3,7 +3,6 @@ package dev.legate.cluster.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.proto.NodeHealth;
-import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -64,7 +63,6 @@ class WithdrawalPolicyTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-unreachable-leader.md", message = "withdrawn")
   void withdrawsWhenNoPeerCanConnectToIt() {
     first.setReady(false).removeLinkLatencyMicros("b");
     assertThat(evaluateAfter(Duration.ofSeconds(3))).isFalse();

@@ -127,7 +127,7 @@ final class NodeProxy {
     if (stream.isEmpty()) {
       return false;
     }
-    try {
+    try (var _ = new NodeWatchdog(cluster, node, stream.get())) {
       return exchange.trySend(stream.get(), () -> cluster.isHealthy(node));
     } catch (RpcException e) {
       String message = "node %s failed while it served the request".formatted(node);

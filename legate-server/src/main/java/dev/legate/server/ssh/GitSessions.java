@@ -16,6 +16,7 @@ import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
 import dev.legate.server.git.PushClient;
 import dev.legate.server.git.PushOrigin;
+import dev.legate.server.http.NodeWatchdog;
 import dev.legate.server.http.ProjectHolders;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
@@ -137,7 +138,8 @@ final class GitSessions {
   private boolean tryRelay(String node, GitSession session, InputStream input, OutputStream output)
       throws IOException {
     try (RpcStream<GitSessionPart, GitSessionPart> stream =
-        cluster.getChannel(node, "ssh").openStream(RELAY)) {
+            cluster.getChannel(node, "ssh").openStream(RELAY);
+        var _ = new NodeWatchdog(cluster, node, stream)) {
       try {
         stream.send(GitSessionPart.newBuilder().setSession(session).build(), ACCEPT_TIMEOUT);
         if (stream.receive(ACCEPT_TIMEOUT) == null) {

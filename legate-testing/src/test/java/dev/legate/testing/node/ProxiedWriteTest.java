@@ -74,13 +74,12 @@ class ProxiedWriteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-proxied-write-fails.md", message = "no response")
   void endsBeforeTheConnectionTimesOut() {
     assertThat(statusLine).containsAnyOf(" 200 ", " 504 ");
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-proxied-write-fails.md", message = " 504 |no response")
+  @ExpectedFailure(journal = "bug-proxied-write-fails.md", message = " 504 ")
   void succeedsAtAnotherHolder() {
     assertThat(statusLine).contains(" 200 ");
   }

@@ -1,0 +1,40 @@
+package dev.legate.cluster.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.awaitility.Awaitility.await;
+
+import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.proto.NodeHealth;
+import dev.legate.storage.scheduler.Scheduler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HealthMonitorTest {
+  @Test
+  void majorityTimeIgnoresOwnClockThatIsAhead(@TempDir Path directory) {
+    Instant peerTime = Instant.parse("2020-01-01T00:00:00Z");
+    NodeHealth report = NodeHealth.newBuilder().setWallClockMillis(peerTime.toEpochMilli()).build();
+    List<NodeAddress> nodes =
+        Stream.of("a", "b").map(name -> new NodeAddress(name, "localhost", 1, 2)).toList();
+    try (Scheduler scheduler = Scheduler.withSystemClock();
+        HealthMonitor monitor =
+            new HealthMonitor(
+                "a",
+                directory.resolve("probe"),
+                () -> nodes,
+                _ -> completedFuture(report),
+                () -> {},
+                scheduler)) {
+      monitor.start(() -> true, _ -> {});
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> monitor.getMajorityTime().equals(peerTime));
+    }
+  }
+}
