@@ -14,4 +14,5 @@ every second round. A second delayed copy counts as new if it arrives four or mo
 that late. It is the same bytes as that loop, so `delayedCopyHasNoEffectAfterAnyNumberOfRefusals` now delivers its copies after
 the refusals instead of between them.
 
-**Tests.** `RequestTableTest.asksOnlyOnceToRunEachOfFourRefusedPushesAgain`.
+**Tests.** `RequestTableTest.asksOnlyOnceToRunEachOfFourRefusedPushesAgain`. The remaining failure is open, with the expected failure
+`appliesARevertedPushThatIsRunAgainAfterFourGenerations`.

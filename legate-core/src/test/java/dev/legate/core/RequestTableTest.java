@@ -232,11 +232,8 @@ class RequestTableTest extends TwoSiteFixture {
   @Test
   void asksOnlyOnceToRunEachOfFourRefusedPushesAgain() {
     for (int round = 0; round < 3; round++) {
-      for (int residue = 0; residue < 4; residue++) {
-        String branch = "branch" + residue;
-        Command.Builder push =
-            buildCopy(residue, 0).setPush(frankfurt.buildPush(branch, 2).getPush());
-        push.getPushPartBuilder().setContentId(branch);
+      for (String branch : List.of("a", "b", "c", "d")) {
+        Command.Builder push = buildNewRun(branch);
         if (round == 2) {
           assertThat(frankfurt.accept(push).getSequence()).isPositive();
         } else {
@@ -245,6 +242,17 @@ class RequestTableTest extends TwoSiteFixture {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-reruns-never-succeed.md", message = "the new run")
+  void appliesARevertedPushThatIsRunAgainAfterFourGenerations() {
+    for (String branch : List.of("a", "b", "c", "d")) {
+      frankfurt.accept(buildNewRun(branch));
+      frankfurt.accept(frankfurt.buildPush(branch, 0));
+    }
+
+    assertThat(frankfurt.accept(buildNewRun("a")).getUnconfirmedCopy()).as("the new run").isFalse();
   }
 
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {
@@ -256,6 +264,13 @@ class RequestTableTest extends TwoSiteFixture {
                 .setGeneration(
                     TruncatedGeneration.newBuilder().setResidue(generation).setModulus(4))
                 .addAllUpdateIndexes(List.of(updateIndexes)));
+  }
+
+  private Command.Builder buildNewRun(String branch) {
+    int residue = Math.floorMod(frankfurt.view().requests().getGeneration(USER_ID), 4);
+    Command.Builder push = buildCopy(residue, 0).setPush(frankfurt.buildPush(branch, 2).getPush());
+    push.getPushPartBuilder().setContentId(branch);
+    return push;
   }
 
   private Command.Builder forward(String attemptId) {
