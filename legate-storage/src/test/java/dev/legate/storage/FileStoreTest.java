@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -41,6 +42,17 @@ class FileStoreTest extends StoreFixture {
     assertThat(node.listFiles())
         .singleElement()
         .satisfies(path -> assertThat(path).hasBinaryContent(CONTENT));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-oversized-partial-file.md", message = "limit must be")
+  void uploadWithAWrongSizeDoesNotAffectTheRealFile() throws IOException {
+    FileStore files = node.objects.files();
+    StoredFile oversized = FILE.toBuilder().setSize(3L * CONTENT.length).build();
+    files.receive(oversized, 0, new ByteArrayInputStream(new byte[2 * CONTENT.length]));
+
+    assertThat(files.receive(FILE, files.getReceivedSize(FILE), new ByteArrayInputStream(CONTENT)))
+        .isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.legate.core.ref;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -73,6 +74,24 @@ class PushHandlerTest extends TwoSiteFixture {
     frankfurt.expectRefusal(frankfurt.buildPush("main", 0), Code.FORBIDDEN);
     frankfurt.expectRefusal(frankfurt.buildPush("main", 2).clearActor(), Code.FORBIDDEN);
     bangalore.expectRefusal(bangalore.buildPush("main", 2), Code.NOT_OWNER);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-purge-blocked-by-rescue-ref.md", message = "read-only")
+  void onlyAnAdministratorDeletesARescueRef() {
+    String name = RefNames.RESCUE_PREFIX + "austin/heads/leak";
+    Command.Builder push = frankfurt.buildPush("leak", 2);
+    push.getPushBuilder().setImported(true).getUpdatesBuilder(0).setName(name);
+    frankfurt.accept(push);
+    Command.Builder deletion = frankfurt.buildPush("leak", 0);
+    deletion.getPushBuilder().getUpdatesBuilder(0).setName(name).setOldId(TestSite.formatId(2));
+
+    deletion.getActorBuilder().setAdmin(false);
+    frankfurt.expectRefusal(deletion, Code.FORBIDDEN);
+    deletion.getActorBuilder().setAdmin(true);
+    frankfurt.accept(deletion);
+
+    assertThat(frankfurt.view().refs().find(name)).isEmpty();
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.legate.testing.review;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Base64;
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -92,6 +95,58 @@ class SecretPurgeTest {
     fixture.primary.api(fixture.asha).delete(purgesPath + "/" + blobId);
     fixture.cluster.awaitConvergence();
     fixture.push(fixture.replica, refspec);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-purged-object-returns.md", message = "201")
+  void fileWriteCannotBringAPurgedObjectBack() {
+    fixture.git.commitFile("leak.txt", SECRET, "Leak");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+    fixture.push(fixture.primary, "+HEAD~1:refs/heads/frankfurt/leak");
+    purgeAndWait(fixture.git.resolveRevision("HEAD:leak.txt"));
+
+    String content = Base64.getEncoder().encodeToString(SECRET.getBytes(UTF_8));
+    RestResponse response =
+        fixture
+            .primary
+            .api(fixture.asha)
+            .send(
+                "PUT",
+                fixture.project.apiPath("/contents/again.txt"),
+                Map.of("message", "Again", "content", content, "branch", "frankfurt/leak"));
+
+    assertRefused(response, 403, "has purged");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-purge-breaks-commit-pulls.md", message = "500|Internal")
+  void reviewsOfACommitAreListedAfterAnotherReviewsBaseWasPurged() {
+    String cleanId = fixture.git.resolveRevision("HEAD");
+    fixture.git.commitFile("leak.txt", SECRET, "Leak");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/target");
+    fixture.git.commitFile("other.txt", "text", "Build on the leak");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/source");
+    var api = fixture.primary.api(fixture.asha);
+    api.post(
+        fixture.project.apiPath("/pulls"),
+        Map.of("title", "Change", "head", "frankfurt/source", "base", "frankfurt/target"));
+    fixture.push(fixture.primary, ":refs/heads/frankfurt/source");
+    fixture.push(fixture.primary, "+" + cleanId + ":refs/heads/frankfurt/target");
+    purgeAndWait(fixture.git.resolveRevision("HEAD:leak.txt"));
+    fixture.git.run("reset", "--hard", cleanId);
+    String newId = fixture.git.commitFile("new.txt", "text", "Unrelated");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/new");
+
+    assertThat(api.get(fixture.project.apiPath("/commits/" + newId + "/pulls"))).isEmpty();
+  }
+
+  private void purgeAndWait(String objectId) {
+    tryPurge(fixture.primary, objectId).requireSuccess();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> fixture.primary.api(fixture.asha).get(purgesPath).at("/0/sites/frankfurt").asText(),
+            "removed"::equals);
   }
 
   private RestResponse tryPurge(TestSite site, String objectId) {

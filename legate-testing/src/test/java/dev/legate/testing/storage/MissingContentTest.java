@@ -1,5 +1,8 @@
 package dev.legate.testing.storage;
 
+import java.nio.file.StandardOpenOption;
+import static org.awaitility.Awaitility.await;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +41,29 @@ class MissingContentTest {
       assertThat(verify.exitCode()).isEqualTo(1);
       uploadObject(git);
       cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-damaged-undelivered-file.md", message = "repair")
+  void senderStartsARepairOfADamagedUndeliveredFile() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      StockGit git = createClone(cluster);
+      cluster.cutLinkAndAwaitDetection();
+      uploadObject(git);
+      Path file = findObjectFile(cluster.replica().node(0)).orElseThrow();
+      Files.writeString(file, "x", StandardOpenOption.WRITE);
+
+      cluster.healLink();
+
+      await("repair")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.sumMetric(cluster.replica(), "legate_storage_corruptions_total") > 0);
+      // The site has no other node to repair from.
+      Files.writeString(file, CONTENT);
+      await("delivery")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> findObjectFile(cluster.primary().node(0)).isPresent());
     }
   }
 
