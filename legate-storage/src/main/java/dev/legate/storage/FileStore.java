@@ -97,9 +97,14 @@ public final class FileStore {
     try {
       return open(file, 0);
     } catch (NoSuchFileException e) {
-      source.corruptionListener().run();
+      startRepair();
       throw e;
     }
+  }
+
+  /** Starts a check of the project's files, which repairs the damaged ones. */
+  public void startRepair() {
+    source.corruptionListener().run();
   }
 
   /** Links a missing file from another of this node's shards, in which the project was before. */
@@ -240,7 +245,8 @@ public final class FileStore {
     }
   }
 
+  /** Includes the size, which a client can announce wrongly. */
   private Path getPartialPath(StoredFile file) {
-    return Path.of(getPath(file) + ".partial");
+    return Path.of(getPath(file) + "." + file.getSize() + ".partial");
   }
 }

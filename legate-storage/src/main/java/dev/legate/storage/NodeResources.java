@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import java.util.List;
+import java.util.function.BiConsumer;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
@@ -18,7 +20,8 @@ record NodeResources(
     Scheduler scheduler,
     Admission.Job maintenanceJob,
     Admission.Job transferJob,
-    StorageMeters meters) {
+    StorageMeters meters,
+    List<BiConsumer<Long, Quarantine>> createdObjectChecks) {
   Task startMaintenance() {
     return startStreamingTask(maintenanceJob);
   }

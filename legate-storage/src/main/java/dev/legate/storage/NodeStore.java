@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import java.time.Duration;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
@@ -32,6 +35,7 @@ public final class NodeStore implements AutoCloseable {
   private final DiskPacer pacer;
   private final Maintenance maintenance;
   private final PeriodicTask compaction;
+  private final PeriodicTask unmapping;
 
   private NodeStore(Path directory, NodeResources resources) throws IOException {
     this.directory = directory;
@@ -46,6 +50,7 @@ public final class NodeStore implements AutoCloseable {
                 "backlog-compaction",
                 BacklogCompactor.CHECK_INTERVAL,
                 new BacklogCompactor(resources, shards.values())::compactIfDelivered);
+    this.unmapping = resources.scheduler().repeat("unmap-deleted-packs", Duration.ofSeconds(10), resources.caches().getMappedIndexes()::unmapDeletedPacks);
   }
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
@@ -74,7 +79,7 @@ public final class NodeStore implements AutoCloseable {
               scheduler,
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
-              StorageMeters.register(meters, database, disk)));
+              StorageMeters.register(meters, database, disk), new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -104,6 +109,11 @@ public final class NodeStore implements AutoCloseable {
   /** Enables the repair of damaged files. Without a source, damage is only reported. */
   public void setRepairSource(RepairSource repairSource) {
     maintenance.getScrubber().setRepairSource(repairSource);
+  }
+
+  /** Adds a check, by project ID, that can refuse the objects of a {@link WritableQuarantine}. */
+  public void addCreatedObjectCheck(BiConsumer<Long, Quarantine> check) {
+    resources.createdObjectChecks().add(check);
   }
 
   /** Returns the space until uploads are refused, which is negative if they are. */
@@ -142,6 +152,7 @@ public final class NodeStore implements AutoCloseable {
   @Override
   public void close() {
     maintenance.close();
+    unmapping.close();
     pacer.close();
     // Only closing the database ends a running compaction.
     compaction.interrupt();

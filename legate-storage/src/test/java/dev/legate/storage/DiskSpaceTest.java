@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.primitives.Ints;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,7 +20,6 @@ class DiskSpaceTest extends StoreFixture {
   private static final Path MAPPINGS = Path.of("/proc/self/maps");
 
   @Test
-  @ExpectedFailure(journal = "bug-low-disk-fails-fetch.md", message = "disk|space")
   void readsALargeDeltaBelowTheReserve() throws IOException {
     ObjectId tip = pushEdits("topic", 1);
     byte[] base = TestHistory.createRandomBytes(1, 9 << 20);
@@ -42,7 +40,6 @@ class DiskSpaceTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-deleted-pack-stays-mapped.md", message = "unmapped")
   void unmapsADeletedPack() throws IOException {
     ObjectId tip = pushEdits("topic", 1);
     var blobs = new RawPack();

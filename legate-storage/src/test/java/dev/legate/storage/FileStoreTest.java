@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -45,7 +44,6 @@ class FileStoreTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-oversized-partial-file.md", message = "limit must be")
   void uploadWithAWrongSizeDoesNotAffectTheRealFile() throws IOException {
     FileStore files = node.objects.files();
     StoredFile oversized = FILE.toBuilder().setSize(3L * CONTENT.length).build();

@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import java.nio.file.Path;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +92,22 @@ class PruneTest extends StoreFixture {
     assertThat(node.getView().log().needsSnapshot(VersionVector.getDefaultInstance())).isTrue();
     node.prune(node.objects.planPrune().orElseThrow());
     node.verifyClone(kept);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-purged-bytes-stay-on-disk.md", message = "not to exist")
+  void purgeDeletesThePushedPack() throws IOException {
+    ObjectId tip = commitLargeFile(1);
+    Path pushed = node.objects.files().getPath(node.push(history, "leak", tip).getFiles(0));
+    node.deleteBranch("leak");
+    node.acknowledgeAll();
+
+    node.prune(node.objects.planPurge(Set.of(tip)).orElseThrow());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> node.shard.getResources().meters().pendingProjects().get() == 0);
+
+    assertThat(pushed).doesNotExist();
   }
 
   @Test

@@ -40,7 +40,8 @@ public final class PushHandler {
             throw new RefusedException(
                 Code.INVALID, "the push names %s twice".formatted(update.getName()));
           }
-          requireWritableName(context.view(), update.getName(), push.getImported());
+          boolean isDeletionByAdmin = update.getNewId().isEmpty() && context.command().getActor().getAdmin();
+          requireWritableName(context.view(), update.getName(), push.getImported() || isDeletionByAdmin);
         });
     requireSingleOwner(context, push);
     handleUpdates(context, push);
@@ -81,7 +82,7 @@ public final class PushHandler {
     }
   }
 
-  private static void requireWritableName(ProjectView view, String name, boolean imported) {
+  private static void requireWritableName(ProjectView view, String name, boolean allowsRescueRef) {
     if (name.length() > RefNames.MAX_LENGTH) {
       throw new RefusedException(
           Code.INVALID,
@@ -97,8 +98,8 @@ public final class PushHandler {
           Code.FORBIDDEN,
           "review refs are read-only; push to the review's branch or to refs/for/TARGET");
     }
-    if (name.startsWith(RefNames.RESCUE_PREFIX) && !imported) {
-      throw new RefusedException(Code.FORBIDDEN, "rescue refs are read-only");
+    if (name.startsWith(RefNames.RESCUE_PREFIX) && !allowsRescueRef) {
+      throw new RefusedException(Code.FORBIDDEN, "rescue refs are read-only; an administrator can delete them");
     }
     if (ScopeQueries.isSiteScope(view, name)) {
       throw new RefusedException(

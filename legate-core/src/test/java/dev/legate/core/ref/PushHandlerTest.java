@@ -1,6 +1,5 @@
 package dev.legate.core.ref;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -77,7 +76,6 @@ class PushHandlerTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-purge-blocked-by-rescue-ref.md", message = "read-only")
   void onlyAnAdministratorDeletesARescueRef() {
     String name = RefNames.RESCUE_PREFIX + "austin/heads/leak";
     Command.Builder push = frankfurt.buildPush("leak", 2);

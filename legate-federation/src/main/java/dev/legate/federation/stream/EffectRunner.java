@@ -131,14 +131,14 @@ final class EffectRunner implements AutoCloseable {
 
   private long sendChunk(Effect.SendChunk send) {
     Route route = openRoute(send.projectId());
-    FileChunk chunk =
-        FileTransfer.readChunk(
+    meters.countBytes(send.length());
+    FileProgress stored =
+        FileTransfer.transferChunk(
+            route,
             cluster.getObjects(send.projectId()).files(),
             send.file(),
             send.offset(),
             send.length());
-    meters.countBytes(send.length());
-    FileProgress stored = route.sendBulk(FileReceiver.SEND_CHUNK, chunk);
     // A partial file can have every byte without being verified. The last byte then completes it.
     return stored.getComplete()
         ? send.file().getSize()

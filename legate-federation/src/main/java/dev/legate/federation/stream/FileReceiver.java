@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.storage.io.CorruptDataException;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -133,9 +134,13 @@ final class FileReceiver {
                   .build();
           taken.forEach(pending -> pending.result().complete(progress));
         } catch (IOException | RuntimeException e) {
+          Exception failure =
+              e instanceof CorruptDataException
+                  ? new RefusedException(Code.INVALID, String.valueOf(e.getMessage()))
+                  : e;
           // The later chunks would wait for these until they time out.
           Iterables.concat(taken, takeChunks(Long.MAX_VALUE))
-              .forEach(pending -> pending.result().completeExceptionally(e));
+              .forEach(pending -> pending.result().completeExceptionally(failure));
         }
       }
     }

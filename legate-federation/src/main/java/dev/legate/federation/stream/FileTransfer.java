@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
@@ -107,7 +108,7 @@ public final class FileTransfer {
   private void sendChunk(long offset, int length, Permit permit) {
     try (permit) {
       FileProgress progress =
-          route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(files, file, offset, length));
+          transferChunk(route, files, file, offset, length);
       receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
       listener.onStored(file.getSha256(), progress.getReceivedBytes());
       if (progress.getComplete()) {
@@ -120,16 +121,36 @@ public final class FileTransfer {
     }
   }
 
-  static FileChunk readChunk(FileStore files, StoredFile file, long offset, int length) {
-    try (InputStream content = files.open(file, offset)) {
-      return FileChunk.newBuilder()
-          .setFile(file)
-          .setOffset(offset)
-          .setData(UnsafeByteOperations.unsafeWrap(content.readNBytes(length)))
-          .build();
+  /** Sends one chunk, and starts a repair if this node's copy of the file proves damaged. */
+  static FileProgress transferChunk(
+      Route route, FileStore files, StoredFile file, long offset, int length) {
+    IOException failure;
+    try {
+      return route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(files, file, offset, length));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      failure = e;
+    } catch (RefusedException e) {
+      if (e.getCode() != Code.INVALID) {
+        throw e;
+      }
+      // Only the receiver hashes the whole file.
+      failure = new IOException(e.getMessage(), e);
     }
+    files.startRepair();
+    throw new UncheckedIOException(failure);
+  }
+
+  private static FileChunk readChunk(FileStore files, StoredFile file, long offset, int length)
+      throws IOException {
+    byte[] data = new byte[length];
+    try (InputStream content = files.open(file, offset)) {
+      ByteStreams.readFully(content, data);
+    }
+    return FileChunk.newBuilder()
+        .setFile(file)
+        .setOffset(offset)
+        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .build();
   }
 
   private void releaseReference() {

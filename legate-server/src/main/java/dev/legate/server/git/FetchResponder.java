@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import dev.legate.core.RefusedException;
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.storage.admission.Task;
@@ -129,7 +130,16 @@ record FetchResponder(
     OutputStream data =
         new SideBandOutputStream(
             SideBandOutputStream.CH_DATA, packetBytes, new NonFlushingOutputStream(output));
-    pack.writeTo(data, request.hasArgument("ofs-delta"));
+    try {
+      pack.writeTo(data, request.hasArgument("ofs-delta"));
+    } catch (RefusedException e) {
+      // Git reads no ERR line inside the side band, and stops at this packet.
+      packets.writeString(
+          (char) SideBandOutputStream.CH_ERROR
+              + PacketLines.sanitize(String.valueOf(e.getMessage()))
+              + "\n");
+      throw e;
+    }
     data.flush();
   }
 

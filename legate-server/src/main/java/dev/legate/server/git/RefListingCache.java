@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import org.eclipse.jgit.errors.MissingObjectException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -79,10 +80,15 @@ final class RefListingCache {
     try (ObjectReader reader = readers.get()) {
       Optional<Set<String>> names =
           cached == null ? Optional.empty() : findChangedNames(view, cached, log.getPosition());
+      Set<String> damagedNames = new HashSet<>();
       RefListing listing =
           cached != null && names.isPresent()
-              ? update(cached.listing(), names.get(), view, reader)
-              : load(view, reader);
+              ? update(cached.listing(), names.get(), view, reader, damagedNames)
+              : load(view, reader, damagedNames);
+      if (!damagedNames.isEmpty()) {
+        // A repair changes their peeled IDs without a change of refs.
+        return listing;
+      }
       entries
           .asMap()
           .merge(
@@ -117,36 +123,39 @@ final class RefListingCache {
   }
 
   private static RefListing update(
-      RefListing listing, Set<String> names, ProjectView view, ObjectReader reader)
+      RefListing listing, Set<String> names, ProjectView view, ObjectReader reader, Set<String> damagedNames)
       throws IOException {
     Map<ByteString, Optional<ListedRef>> refsByName = new HashMap<>();
     for (String name : names) {
       String objectId = view.refs().getObjectId(name);
       refsByName.put(
           ByteString.copyFromUtf8(name),
-          objectId.isEmpty() ? Optional.empty() : Optional.of(peel(name, objectId, reader)));
+          objectId.isEmpty() ? Optional.empty() : Optional.of(peel(name, objectId, reader, damagedNames)));
     }
     return listing.withChanges(refsByName);
   }
 
-  private static RefListing load(ProjectView view, ObjectReader reader) throws IOException {
+  private static RefListing load(ProjectView view, ObjectReader reader, Set<String> damagedNames) throws IOException {
     List<ListedRef> refs = new ArrayList<>();
     for (Iterator<RefState> states = view.refs().stream("").iterator(); states.hasNext(); ) {
       RefState state = states.next();
       ReaderMemory.getWorkingSet(reader)
           .reserveResult(HEAP_BYTES_PER_REF + 2L * state.getName().length());
-      refs.add(peel(state.getName(), state.getObjectId(), reader));
+      refs.add(peel(state.getName(), state.getObjectId(), reader, damagedNames));
     }
     return RefListing.of(refs);
   }
 
-  private static ListedRef peel(String name, String objectId, ObjectReader reader)
+  private static ListedRef peel(String name, String objectId, ObjectReader reader, Set<String> damagedNames)
       throws IOException {
     ObjectId id = ObjectId.fromString(objectId);
     ObjectId peeledId = null;
     if (!RefNames.isBranch(name)) {
       try (RevWalk walk = new RevWalk(reader)) {
         peeledId = walk.parseAny(id) instanceof RevTag tag ? walk.peel(tag).copy() : null;
+      } catch (MissingObjectException _) {
+        // The ref stays listed, so that a clone fails and a push can delete or replace it.
+        damagedNames.add(name);
       }
     }
     return new ListedRef(ByteString.copyFromUtf8(name), id, peeledId);

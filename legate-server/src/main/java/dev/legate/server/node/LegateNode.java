@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.purge.PurgeList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -117,6 +118,7 @@ public final class LegateNode implements AutoCloseable {
     CatalogModule catalog =
         closeOnStop(
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
+    store.addCreatedObjectCheck(new PurgeList(catalog.catalog())::requireNoPurgedObject);
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =

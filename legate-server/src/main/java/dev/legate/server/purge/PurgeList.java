@@ -28,13 +28,13 @@ public final class PurgeList {
     return KEY_PREFIX + projectId + "/" + objectId;
   }
 
-  /** Refuses a push that would bring a purged object back. */
+  /** Refuses a write that would bring a purged object back. */
   public void requireNoPurgedObject(long projectId, Quarantine pushed) {
     for (ObjectId id : getIdsByProject().get(projectId)) {
       if (pushed.contains(id)) {
         throw new RefusedException(
             Code.FORBIDDEN,
-            "the push contains %s, which an administrator has purged; rebase onto the rewritten history"
+            "the change contains %s, which an administrator has purged; rebase onto the rewritten history"
                 .formatted(id.name()));
       }
     }

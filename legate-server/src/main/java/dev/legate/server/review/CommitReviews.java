@@ -98,7 +98,7 @@ public final class CommitReviews {
     return firstTip.isPresent()
         ? firstTip.get().equals(review.getMergeCommitId())
         : !Reviews.isSingleCommit(review)
-            && RevisionRanges.listCommitIds(snapshot.reader(), review.getCurrentRevision())
+            && RevisionRanges.listCommits(snapshot, review)
                 .contains(commit);
   }
 

@@ -38,6 +38,8 @@ import java.util.function.Supplier;
  * that, and the rest is reserved for the Raft log and the database.
  */
 public final class Disk {
+  private static final long MAX_BYTES_DENIED_TO_READS = 1L << 30;
+
   /** Large files are synced this often, which bounds the dirty pages that delay the Raft log. */
   public static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
@@ -126,6 +128,11 @@ public final class Disk {
 
   public void requireReserve() {
     requireFreeBytes(getFreeBytes(), minimumFreeBytes / 2);
+  }
+
+  /** Reads may use a part of the reserve, so that a nearly full node still serves fetches. */
+  void requireSpaceForRead() {
+    requireFreeBytes(getFreeBytes(), Math.min(minimumFreeBytes / 4, MAX_BYTES_DENIED_TO_READS));
   }
 
   /** Returns whether the disk has free space, and takes a synced write in {@code directory}. */

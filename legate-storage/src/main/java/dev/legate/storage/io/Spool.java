@@ -28,6 +28,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
   private int bufferedSize;
   private long fileSize;
   private long syncedSize;
+  private boolean servesRead;
   private @Nullable Path path;
   private @Nullable FileChannel channel;
 
@@ -68,6 +69,11 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
       bufferedSize += count;
       remaining -= count;
     }
+  }
+
+  /** Lets this spool use a part of the disk's reserve. */
+  public void markServingRead() {
+    servesRead = true;
   }
 
   public int countHeapBytes() {
@@ -142,7 +148,7 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
     admission.getCurrentTask().checkpoint();
     FileChannel file = channel;
     if (file == null) {
-      disk.requireReserve();
+      requireSpace();
       path = disk.newTemporaryPath();
       file =
           FileChannel.open(
@@ -158,9 +164,17 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
     if (fileSize - syncedSize >= Disk.SYNC_INTERVAL_BYTES) {
       file.force(false);
       syncedSize = fileSize;
-      disk.requireReserve();
+      requireSpace();
     }
     return file;
+  }
+
+  private void requireSpace() {
+    if (servesRead) {
+      disk.requireSpaceForRead();
+    } else {
+      disk.requireReserve();
+    }
   }
 
   private static void writeChannel(FileChannel file, long position, ByteBuffer source)

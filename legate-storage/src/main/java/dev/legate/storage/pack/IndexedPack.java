@@ -23,6 +23,7 @@ final class IndexedPack {
   final PackFooter footer;
   final SegmentPackIndex index;
   final SegmentReverseIndex reverseIndex;
+  final MemorySegment indexes;
   private final int heapBytes;
   private @Nullable PackBitmapIndex bitmaps;
   private @Nullable BitmapDirectory bitmapDirectory;
@@ -32,7 +33,7 @@ final class IndexedPack {
     try (var file = new PagedFile(path, fileSize)) {
       footer = verifyIndexes(path, file);
       int size = footer.indexSize() + footer.reverseIndexSize();
-      MemorySegment indexes =
+      indexes =
           size < MIN_MAPPED_BYTES
               ? MemorySegment.ofArray(file.readBytes(footer.packSize(), size))
               : map(path, footer.packSize(), size);

@@ -15,6 +15,7 @@ public final class ObjectCaches {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
 
+  private final MappedIndexes mappedIndexes = new MappedIndexes();
   private final Cache<Path, IndexedPack> packs;
   private final Cache<Object, ObjectLoader.SmallObject> contents;
 
@@ -34,6 +35,10 @@ public final class ObjectCaches {
             .build();
   }
 
+  public MappedIndexes getMappedIndexes() {
+    return mappedIndexes;
+  }
+
   /** Releases the indexes of a pack whose file was deleted or replaced. */
   public void invalidatePack(Path path) {
     packs.invalidate(path);
@@ -45,7 +50,9 @@ public final class ObjectCaches {
           path,
           _ -> {
             try {
-              return new IndexedPack(path, fileSize);
+              var pack = new IndexedPack(path, fileSize);
+              mappedIndexes.trackPack(pack);
+              return pack;
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -82,6 +82,7 @@ final class ObjectDecoder implements AutoCloseable {
     resources.register(() -> bases.forEach(Spool::close));
     for (StoredEntry delta : chain.deltas()) {
       Spool base = source.disk().newFileSpool();
+      base.markServingRead();
       bases.addLast(base);
       base.append(content, size);
       if (bases.size() > 1) {

@@ -2,7 +2,6 @@ package dev.legate.testing.review;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Base64;
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -98,7 +97,6 @@ class SecretPurgeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-purged-object-returns.md", message = "201")
   void fileWriteCannotBringAPurgedObjectBack() {
     fixture.git.commitFile("leak.txt", SECRET, "Leak");
     fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
@@ -119,7 +117,6 @@ class SecretPurgeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-purge-breaks-commit-pulls.md", message = "500|Internal")
   void reviewsOfACommitAreListedAfterAnotherReviewsBaseWasPurged() {
     String cleanId = fixture.git.resolveRevision("HEAD");
     fixture.git.commitFile("leak.txt", SECRET, "Leak");

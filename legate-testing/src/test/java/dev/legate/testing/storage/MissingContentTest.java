@@ -2,7 +2,6 @@ package dev.legate.testing.storage;
 
 import java.nio.file.StandardOpenOption;
 import static org.awaitility.Awaitility.await;
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +44,6 @@ class MissingContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-damaged-undelivered-file.md", message = "repair")
   void senderStartsARepairOfADamagedUndeliveredFile() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       StockGit git = createClone(cluster);
