@@ -8,5 +8,7 @@
 - **Fix:** a copy deletes orphans only after it has applied the whole log of a leader that a majority confirms. No other entry that
   exists then can commit. The scrub requires that in three consecutive rounds, which covers a proposal that was on its way to the log when
   a process was paused or a clock jumped. Orphans also stay while a repack may be about to install them.
+- **Earlier damage:** a shard applies an entry whose LFS object no node has, and `site verify` names the object. Until it is uploaded
+  again, the shard cannot be copied or backed up, and the project's stream stalls. A shard that lost a pack this way stays stopped.
 - **Cost:** orphans go up to 30 s later, and stay while the shard has no majority.
-- **Test:** `FileStoreTest.scrubKeepsAFileThatAnUnappliedEntryMayName`.
+- **Test:** `FileStoreTest.scrubKeepsAFileThatAnUnappliedEntryMayName`, `LostFileTest`.

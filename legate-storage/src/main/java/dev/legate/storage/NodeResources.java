@@ -1,7 +1,5 @@
 package dev.legate.storage;
 
-import java.util.List;
-import java.util.function.BiConsumer;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
@@ -9,6 +7,8 @@ import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.scheduler.Scheduler;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** What the shards of a node share. */
 record NodeResources(

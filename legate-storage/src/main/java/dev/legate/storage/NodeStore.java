@@ -1,8 +1,5 @@
 package dev.legate.storage;
 
-import java.time.Duration;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
@@ -19,8 +16,11 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 
 /** All persistent state of one node, except its Raft logs. */
 public final class NodeStore implements AutoCloseable {
@@ -50,7 +50,13 @@ public final class NodeStore implements AutoCloseable {
                 "backlog-compaction",
                 BacklogCompactor.CHECK_INTERVAL,
                 new BacklogCompactor(resources, shards.values())::compactIfDelivered);
-    this.unmapping = resources.scheduler().repeat("unmap-deleted-packs", Duration.ofSeconds(10), resources.caches().getMappedIndexes()::unmapDeletedPacks);
+    this.unmapping =
+        resources
+            .scheduler()
+            .repeat(
+                "unmap-deleted-packs",
+                Duration.ofSeconds(10),
+                resources.caches().getMappedIndexes()::unmapDeletedPacks);
   }
 
   /** Opens or creates the store and starts its background maintenance. It reads no project. */
@@ -79,7 +85,8 @@ public final class NodeStore implements AutoCloseable {
               scheduler,
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
-              StorageMeters.register(meters, database, disk), new CopyOnWriteArrayList<>()));
+              StorageMeters.register(meters, database, disk),
+              new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;

@@ -57,7 +57,11 @@ public final class WritableQuarantine implements AutoCloseable {
       }
       pack.write(output.getMessageDigest().digest());
       try (Quarantine checked = project.ingest(pack.openRange(0, pack.size()), tips)) {
-        project.getShard().getResources().createdObjectChecks().forEach(check -> check.accept(project.getProjectId(), checked));
+        project
+            .getShard()
+            .getResources()
+            .createdObjectChecks()
+            .forEach(check -> check.accept(project.getProjectId(), checked));
         return checked.payload();
       }
     }

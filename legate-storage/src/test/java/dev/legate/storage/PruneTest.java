@@ -1,7 +1,5 @@
 package dev.legate.storage;
 
-import java.nio.file.Path;
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,8 +21,10 @@ import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.proto.PackInfo;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;

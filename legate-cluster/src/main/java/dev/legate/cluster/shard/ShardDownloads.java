@@ -63,7 +63,10 @@ final class ShardDownloads implements AutoCloseable {
         .build();
   }
 
-  /** Returns once a file that a committed command names is durable here. */
+  /**
+   * Returns once a file that a committed command names is durable here. An LFS object that no node
+   * has does not stop the shard, because no snapshot could supply it.
+   */
   void ensurePresent(long projectId, StoredFile file) throws IOException {
     if (store.objects(projectId).files().has(file)) {
       return;
@@ -73,6 +76,14 @@ final class ShardDownloads implements AutoCloseable {
       Uninterruptibles.getUninterruptibly(
           startFileDownload(createFileRequest(shardId, projectId, file), Optional.empty()));
     } catch (ExecutionException e) {
+      // Without a cause, every other holder has answered that it lacks the file.
+      if (file.getKind() == StoredFile.Kind.LFS
+          && e.getCause() instanceof SnapshotRequiredException missing
+          && missing.getCause() == null) {
+        logger.error(
+            "No node has an LFS object: projectId={}, sha256={}", projectId, file.getSha256());
+        return;
+      }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
       blockingApplier = false;

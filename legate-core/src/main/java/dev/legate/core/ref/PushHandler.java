@@ -40,8 +40,10 @@ public final class PushHandler {
             throw new RefusedException(
                 Code.INVALID, "the push names %s twice".formatted(update.getName()));
           }
-          boolean isDeletionByAdmin = update.getNewId().isEmpty() && context.command().getActor().getAdmin();
-          requireWritableName(context.view(), update.getName(), push.getImported() || isDeletionByAdmin);
+          boolean isDeletionByAdmin =
+              update.getNewId().isEmpty() && context.command().getActor().getAdmin();
+          requireWritableName(
+              context.view(), update.getName(), push.getImported() || isDeletionByAdmin);
         });
     requireSingleOwner(context, push);
     handleUpdates(context, push);
@@ -99,7 +101,8 @@ public final class PushHandler {
           "review refs are read-only; push to the review's branch or to refs/for/TARGET");
     }
     if (name.startsWith(RefNames.RESCUE_PREFIX) && !allowsRescueRef) {
-      throw new RefusedException(Code.FORBIDDEN, "rescue refs are read-only; an administrator can delete them");
+      throw new RefusedException(
+          Code.FORBIDDEN, "rescue refs are read-only; an administrator can delete them");
     }
     if (ScopeQueries.isSiteScope(view, name)) {
       throw new RefusedException(

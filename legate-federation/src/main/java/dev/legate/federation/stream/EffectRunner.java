@@ -11,7 +11,6 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DeliveryResult;
-import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;

@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.storage.io.CorruptDataException;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.FileStore;
+import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.time.Duration;

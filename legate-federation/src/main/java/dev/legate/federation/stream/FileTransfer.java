@@ -107,8 +107,7 @@ public final class FileTransfer {
 
   private void sendChunk(long offset, int length, Permit permit) {
     try (permit) {
-      FileProgress progress =
-          transferChunk(route, files, file, offset, length);
+      FileProgress progress = transferChunk(route, files, file, offset, length);
       receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
       listener.onStored(file.getSha256(), progress.getReceivedBytes());
       if (progress.getComplete()) {

@@ -1,8 +1,8 @@
 package dev.legate.server.git;
 
-import dev.legate.core.RefusedException;
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.RefusedException;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.fetch.FetchPlanner;
 import dev.legate.storage.fetch.HistoryLimit;

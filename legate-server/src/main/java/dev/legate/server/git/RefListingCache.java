@@ -1,6 +1,5 @@
 package dev.legate.server.git;
 
-import org.eclipse.jgit.errors.MissingObjectException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevTag;
@@ -123,19 +123,26 @@ final class RefListingCache {
   }
 
   private static RefListing update(
-      RefListing listing, Set<String> names, ProjectView view, ObjectReader reader, Set<String> damagedNames)
+      RefListing listing,
+      Set<String> names,
+      ProjectView view,
+      ObjectReader reader,
+      Set<String> damagedNames)
       throws IOException {
     Map<ByteString, Optional<ListedRef>> refsByName = new HashMap<>();
     for (String name : names) {
       String objectId = view.refs().getObjectId(name);
       refsByName.put(
           ByteString.copyFromUtf8(name),
-          objectId.isEmpty() ? Optional.empty() : Optional.of(peel(name, objectId, reader, damagedNames)));
+          objectId.isEmpty()
+              ? Optional.empty()
+              : Optional.of(peel(name, objectId, reader, damagedNames)));
     }
     return listing.withChanges(refsByName);
   }
 
-  private static RefListing load(ProjectView view, ObjectReader reader, Set<String> damagedNames) throws IOException {
+  private static RefListing load(ProjectView view, ObjectReader reader, Set<String> damagedNames)
+      throws IOException {
     List<ListedRef> refs = new ArrayList<>();
     for (Iterator<RefState> states = view.refs().stream("").iterator(); states.hasNext(); ) {
       RefState state = states.next();
@@ -146,7 +153,8 @@ final class RefListingCache {
     return RefListing.of(refs);
   }
 
-  private static ListedRef peel(String name, String objectId, ObjectReader reader, Set<String> damagedNames)
+  private static ListedRef peel(
+      String name, String objectId, ObjectReader reader, Set<String> damagedNames)
       throws IOException {
     ObjectId id = ObjectId.fromString(objectId);
     ObjectId peeledId = null;

@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.purge.PurgeList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -18,6 +17,7 @@ import dev.legate.server.http.HttpServer;
 import dev.legate.server.http.RefusedKeys;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsModule;
+import dev.legate.server.purge.PurgeList;
 import dev.legate.server.repository.RepositoryRoutes;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.site.SiteModule;

@@ -98,8 +98,7 @@ public final class CommitReviews {
     return firstTip.isPresent()
         ? firstTip.get().equals(review.getMergeCommitId())
         : !Reviews.isSingleCommit(review)
-            && RevisionRanges.listCommits(snapshot, review)
-                .contains(commit);
+            && RevisionRanges.listCommits(snapshot, review).contains(commit);
   }
 
   /**

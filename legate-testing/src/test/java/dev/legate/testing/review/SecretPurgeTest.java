@@ -1,8 +1,7 @@
 package dev.legate.testing.review;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Base64;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +13,7 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -142,7 +142,8 @@ class SecretPurgeTest {
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(
-            () -> fixture.primary.api(fixture.asha).get(purgesPath).at("/0/sites/frankfurt").asText(),
+            () ->
+                fixture.primary.api(fixture.asha).get(purgesPath).at("/0/sites/frankfurt").asText(),
             "removed"::equals);
   }
 

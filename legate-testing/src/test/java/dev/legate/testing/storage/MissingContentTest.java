@@ -1,9 +1,8 @@
 package dev.legate.testing.storage;
 
-import java.nio.file.StandardOpenOption;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
@@ -16,6 +15,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +56,8 @@ class MissingContentTest {
 
       await("repair")
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> cluster.sumMetric(cluster.replica(), "legate_storage_corruptions_total") > 0);
+          .until(
+              () -> cluster.sumMetric(cluster.replica(), "legate_storage_corruptions_total") > 0);
       // The site has no other node to repair from.
       Files.writeString(file, CONTENT);
       await("delivery")
