@@ -1,5 +1,6 @@
 package dev.legate.storage.admission;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -229,6 +230,27 @@ class AdmissionTest {
       task.getWorkingSet().clear();
       assertThat(readGauge("reserved.bytes")).isLessThan(MEBIBYTE);
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-progressing-clone-evicted.md", message = "the other user's clone")
+  void keepsAnotherUsersCloneWhileAUserWaitsOnlyForTheirOwnShare() throws Exception {
+    createAdmission(1000, Duration.ofSeconds(3));
+    var started = new CountDownLatch(1);
+    Future<Integer> clone =
+        executor.submit(() -> {
+          try (Task task = startRequest("asha", 3)) {
+            started.countDown();
+            return task.watchInput(createSlowClient(Integer.MAX_VALUE)).read();
+          }
+        });
+    started.await();
+
+    try (var _ = startRequest("ci", 70)) {
+      assertThatThrownBy(() -> startRequest("ci", 100)).hasMessageContaining("no memory");
+    }
+
+    assertThat(clone).as("the other user's clone").isNotDone();
   }
 
   /** Returns how many of the tasks got all of their memory. */

@@ -1,5 +1,7 @@
 package dev.legate.testing.git;
 
+import java.net.URI;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -218,6 +220,33 @@ class HaproxyTest {
 
       assertThat(proxy.countPushes()).isEqualTo(2);
       assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/topic");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-haproxy-repeats-rest-write.md", message = "writes at the nodes")
+  void givesCurlNoReasonToRepeatARestWrite() throws IOException {
+    AtomicInteger writeCount = new AtomicInteger();
+    HttpServer node =
+        startFakeNode(exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            writeCount.incrementAndGet();
+            throw new IllegalStateException("The connection closes without a response");
+          }
+          return 200;
+        });
+    try (var haproxy =
+        new ExampleHaproxy(proxyDirectory, site, _ -> "127.0.0.1:" + node.getAddress().getPort())) {
+      haproxy.configureRemote(git, user, project);
+      int port = URI.create(git.run("remote", "get-url", "origin").stdout().strip()).getPort();
+      String request = "-sk --noproxy '*' -o /dev/null -w '%{http_code} ' https://127.0.0.1:" + port + "/api/v3/user/repos";
+
+      String statuses = git.runInShell("curl %1$s --next -X POST %1$s".formatted(request)).stdout();
+
+      assertThat(writeCount).as("writes at the nodes").hasValue(1);
+      assertThat(statuses).isEqualTo("200 502 ");
+    } finally {
+      node.stop(0);
     }
   }
 

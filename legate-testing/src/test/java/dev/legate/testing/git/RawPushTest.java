@@ -1,5 +1,8 @@
 package dev.legate.testing.git;
 
+import java.net.Socket;
+import java.net.URI;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -116,6 +119,31 @@ class RawPushTest {
         new RefCommand("refs/tags/v1-?", ObjectId.fromString("1".repeat(40)), ObjectId.zeroId());
 
     assertThat(client.push(deletion, new byte[0]).rejections().toString()).contains("is absent");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-refusal-lost-during-upload.md", message = "Broken pipe|reset")
+  void refusalReachesAClientThatFirstSendsItsWholeBody() throws IOException {
+    URI url = cluster.replica().node(0).url();
+    byte[] block = new byte[1 << 20];
+    int blockCount = 100;
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      String head =
+          String.join(
+              "\r\n",
+              "POST /%s.git/git-receive-pack HTTP/1.1".formatted(project.fullName()),
+              "Host: " + url.getAuthority(),
+              "Authorization: token " + user.token(),
+              "Content-Type: application/x-git-receive-pack-request",
+              "Content-Length: " + blockCount * block.length,
+              "Connection: close\r\n\r\nnone");
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      for (int index = 0; index < blockCount; index++) {
+        socket.getOutputStream().write(block);
+      }
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("malformed push");
+    }
   }
 
   private String getRejection(RefCommand command, byte[] packBytes) throws IOException {
