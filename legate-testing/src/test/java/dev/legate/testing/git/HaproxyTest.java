@@ -1,7 +1,6 @@
 package dev.legate.testing.git;
 
 import java.net.URI;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -224,7 +223,6 @@ class HaproxyTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-haproxy-repeats-rest-write.md", message = "writes at the nodes")
   void givesCurlNoReasonToRepeatARestWrite() throws IOException {
     AtomicInteger writeCount = new AtomicInteger();
     HttpServer node =
