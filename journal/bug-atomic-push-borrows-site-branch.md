@@ -17,3 +17,6 @@ same assertions.
 
 **Tests.** `AtomicPushLoanTest.neverBorrowsABranchUnderItsOwnersName`,
 `ConnectedOwnershipTest.atomicPushRunsAtTheOwnerOfItsSiteBranch` and the history checker.
+
+The tester's scenario no longer reaches its cut: it first needs an accepted atomic push of `frankfurt/work` and `bangalore/work`,
+which is now refused.

@@ -1,6 +1,5 @@
 package dev.legate.testing.git;
 
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +15,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -237,7 +237,10 @@ class HaproxyTest {
         new ExampleHaproxy(proxyDirectory, site, _ -> "127.0.0.1:" + node.getAddress().getPort())) {
       haproxy.configureRemote(git, user, project);
       int port = URI.create(git.run("remote", "get-url", "origin").stdout().strip()).getPort();
-      String request = "-sk --noproxy '*' -o /dev/null -w '%{http_code} ' https://127.0.0.1:" + port + "/api/v3/user/repos";
+      String request =
+          "-sk --noproxy '*' -o /dev/null -w '%{http_code} ' https://127.0.0.1:"
+              + port
+              + "/api/v3/user/repos";
 
       String statuses = git.runInShell("curl %1$s --next -X POST %1$s".formatted(request)).stdout();
 

@@ -1,8 +1,5 @@
 package dev.legate.testing.git;
 
-import java.net.Socket;
-import java.net.URI;
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -17,9 +14,12 @@ import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.Arrays;
 import java.util.List;
@@ -142,7 +142,8 @@ class RawPushTest {
         socket.getOutputStream().write(block);
       }
 
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("malformed push");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("malformed push");
     }
   }
 
