@@ -22,7 +22,7 @@ class StoredDataSetTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-3.zip"})
+  @ValueSource(strings = {"format-3.zip", "format-4.zip"})
   void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
     ClusterSpec spec =
         new ClusterSpec(

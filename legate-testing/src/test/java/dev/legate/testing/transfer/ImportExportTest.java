@@ -14,6 +14,7 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -202,6 +203,81 @@ class ImportExportTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.stdout()).contains("1 imported, 0 unchanged, 1 failed");
     assertThat(result.stderr()).contains("api/gateway: failed: login is reserved", "--list");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "git lfs failed")
+  void importsLfsObjectsOfRefsOtherThanBranchesAndTags() {
+    StockGit source = createSource("app");
+    source.commitFile("README", "text", "Start");
+    source.run("lfs", "install", "--local");
+    source.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    source.commitFile("logo.bin", "large content", "Add a logo");
+    source.run("update-ref", "refs/archive/v1", "HEAD");
+    source.run("reset", "--hard", "HEAD~2");
+
+    runImport().requireSuccess();
+
+    assertExportsLfsObject(new TestProject(user.login(), "app"));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "to contain at least one file")
+  void exportsLfsObjectsThatNoCommittedAttributeNames() throws IOException {
+    TestProject project = cluster.createProject(user);
+    StockGit source = StockGit.init(directory.resolve("source"), site.remoteUrl(user, project));
+    source.run("lfs", "install", "--local");
+    Files.writeString(
+        source.directory().resolve(".git/info/attributes"), "*.bin filter=lfs -text\n");
+    source.commitFile("logo.bin", "large content", "Add a logo");
+    source.run("push", "origin", "main");
+
+    assertExportsLfsObject(project);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "not valid UTF-8")
+  void refusesSourceWithRefNameThatIsNotUtf8() {
+    StockGit source = createSource("app");
+    source.commitFile("README", "text", "Start");
+    source.runInShell("git branch \"$(printf 'caf\\351')\"").requireSuccess();
+
+    assertThat(runImport().output()).contains("1 failed", "not valid UTF-8");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-import-follows-former-name.md", message = "former name")
+  void refusesImportIntoFormerNameOfAnotherProject() {
+    StockGit source = createSource("app", "--initial-branch=main");
+    String importedId = source.commitFile("README", "text", "Start");
+    runImport().requireSuccess();
+    site.api(user).patch(new TestProject(user.login(), "app").apiPath(""), Map.of("name", "moved"));
+    source.commitFile("README", "new", "Continue");
+
+    assertThat(runImport().output())
+        .contains("1 failed", "former name of " + user.login() + "/moved");
+    assertThat(source.listRemoteRefs(site.remoteUrl(user, new TestProject(user.login(), "moved"))))
+        .containsEntry("refs/heads/main", importedId);
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-import-refuses-high-review-number.md",
+      message = "is not below 10000000")
+  void importsReviewNumberOfRestoredSite() {
+    StockGit source = createSource("app");
+    source.commitFile("README", "text", "Start");
+    source.run("update-ref", "refs/pull/100000001/head", "HEAD");
+
+    runImport().requireSuccess();
+  }
+
+  private void assertExportsLfsObject(TestProject project) {
+    Path export = directory.resolve("export");
+    site.runCli(user, "project", "export", project.fullName(), export.toString()).requireSuccess();
+    assertThat(export)
+        .isDirectoryRecursivelyContaining(
+            "glob:**/" + Hashing.sha256().hashString("large content", UTF_8));
   }
 
   private StockGit createSource(String path, String... options) {
