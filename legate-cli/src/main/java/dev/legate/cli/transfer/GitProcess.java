@@ -18,11 +18,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /** Runs Git in one directory, with the site's token in its environment and not in its arguments. */
 record GitProcess(Path directory, String siteUrl, String token) {
   private static final Pattern USER_INFO = Pattern.compile("(?<=https?://)[^/\\s]*@");
   private static final int MAX_ERROR_LINES = 8;
+  private static final int MAX_LFS_POINTER_BYTES = 1024;
+  private static final Pattern LFS_POINTER =
+      Pattern.compile(" blob \\d+\nversion https?://(git-lfs|hawser)\\.github\\.com/spec/");
 
   static GitProcess create(Path directory, ClientOptions options) {
     return new GitProcess(
@@ -65,6 +69,7 @@ record GitProcess(Path directory, String siteUrl, String token) {
     environment.remove("GIT_DIR");
     environment.put("GIT_TERMINAL_PROMPT", "0");
     environment.put("LC_ALL", "C");
+    environment.put("GIT_NO_REPLACE_OBJECTS", "1");
     addConfig(
         environment, "http.%s/.extraHeader".formatted(siteUrl), "Authorization: Bearer " + token);
     addConfig(environment, "gc.auto", "0");
@@ -88,18 +93,21 @@ record GitProcess(Path directory, String siteUrl, String token) {
     }
   }
 
-  /** Returns whether any commit of the repository in {@link #directory} tracks files with LFS. */
+  /** Returns whether a ref reaches an LFS pointer. Its attributes need not be committed. */
   boolean usesLfs() {
-    return !run(
-            "log",
+    String ids =
+        run(
+            "rev-list",
             "--all",
-            "--full-history",
-            "-1",
-            "--format=%H",
-            "-Gfilter=lfs",
-            "--",
-            ":(glob)**/.gitattributes")
-        .isEmpty();
+            "--objects",
+            "--no-object-names",
+            "--filter=object:type=blob",
+            "--filter=blob:limit=" + MAX_LFS_POINTER_BYTES);
+    return ids.lines().gather(Gatherers.windowFixed(10_000)).anyMatch(this::hasLfsPointer);
+  }
+
+  private boolean hasLfsPointer(List<String> ids) {
+    return LFS_POINTER.matcher(run(List.of("cat-file", "--batch"), String.join("\n", ids))).find();
   }
 
   @Override

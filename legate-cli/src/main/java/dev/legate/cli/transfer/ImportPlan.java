@@ -1,6 +1,7 @@
 package dev.legate.cli.transfer;
 
 import com.google.common.collect.Streams;
+import dev.legate.cli.CommandException;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,10 @@ record ImportPlan(
     int lastReviewNumber = 0;
     for (Map.Entry<String, String> ref : source.idsByName().entrySet()) {
       String name = ref.getKey();
+      if (name.contains("\uFFFD")) {
+        throw new CommandException(
+            "the name of the ref %s is not valid UTF-8; rename it in the source".formatted(name));
+      }
       Matcher review = REVIEW_REF.matcher(name);
       if (review.matches()) {
         lastReviewNumber = Math.max(lastReviewNumber, Integer.parseInt(review.group(1)));

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A private bare copy of a source, from which an import pushes. The source is never modified. */
@@ -82,6 +83,16 @@ final class Mirror {
       git.run("config", "lfs.locksverify", "false");
       git.run("lfs", "fetch", "--all", "origin");
       git.run("lfs", "push", "--all", targetUrl);
+      // Without arguments, git-lfs reads only branches and tags.
+      List<String> otherRefs =
+          listRefs().idsByName().keySet().stream()
+              .filter(name -> name.matches("refs/(?!heads/|tags/).*"))
+              .toList();
+      for (List<String> names : Lists.partition(otherRefs, 500)) {
+        git.run(
+            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), names.stream()).toList(),
+            "");
+      }
     } catch (CommandException e) {
       throw new CommandException(
           e.getMessage() + "\n  (--skip-lfs imports the pointers without their content)", e);

@@ -86,7 +86,12 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
               "owner", project.owner(), "name", project.name(), "default_branch", defaultBranch));
       return true;
     }
-    response.requireSuccess();
+    String fullName = response.requireSuccess().json().path("full_name").asText();
+    if (!fullName.equalsIgnoreCase(project.owner() + "/" + project.name())) {
+      throw new CommandException(
+          "this is a former name of %s; name that project, or create a new one first"
+              .formatted(fullName));
+    }
     return false;
   }
 

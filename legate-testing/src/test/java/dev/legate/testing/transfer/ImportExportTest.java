@@ -206,7 +206,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "git lfs failed")
   void importsLfsObjectsOfRefsOtherThanBranchesAndTags() {
     StockGit source = createSource("app");
     source.commitFile("README", "text", "Start");
@@ -222,7 +221,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "to contain at least one file")
   void exportsLfsObjectsThatNoCommittedAttributeNames() throws IOException {
     TestProject project = cluster.createProject(user);
     StockGit source = StockGit.init(directory.resolve("source"), site.remoteUrl(user, project));
@@ -236,7 +234,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-transfer-omits-data.md", message = "not valid UTF-8")
   void refusesSourceWithRefNameThatIsNotUtf8() {
     StockGit source = createSource("app");
     source.commitFile("README", "text", "Start");
@@ -246,7 +243,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-import-follows-former-name.md", message = "former name")
   void refusesImportIntoFormerNameOfAnotherProject() {
     StockGit source = createSource("app", "--initial-branch=main");
     String importedId = source.commitFile("README", "text", "Start");
