@@ -1,0 +1,73 @@
+package dev.legate.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WebhookContentTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final RestClient admin = cluster.primary().api(cluster.admin());
+  private final TestUser user = cluster.createUser("asha");
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-event-omits-content.md", message = "truncated")
+  void marksShortenedCommitMessage() throws IOException {
+    TestProject project = cluster.createProject(user);
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      admin.post(project.apiPath("/hooks"), Map.of("config", Map.of("url", receiver.getUrl())));
+      StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
+      git.commitFile("file", "text", "x".repeat(9000));
+      git.run("push", "origin", "main");
+
+      assertThat(receiver.awaitDeliveries(200, 2).getLast().body()).contains("\"truncated\":true");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-hook-gets-other-owners-events.md", message = "not expected")
+  void sendsOrganizationNoPushFromWhileAnotherOwnedTheProject() throws IOException {
+    TestProject project = new TestProject("org-" + user.login(), "ledger");
+    admin.post("/api/v3/admin/organizations", Map.of("login", project.owner()));
+    admin.post("/api/v3/orgs/" + project.owner() + "/repos", Map.of("name", project.name()));
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      admin.post(
+          "/api/v3/orgs/" + project.owner() + "/hooks",
+          Map.of("config", Map.of("url", receiver.getUrl())));
+      StockGit git =
+          StockGit.init(directory, cluster.primary().remoteUrl(cluster.admin(), project));
+      String firstId = pushCommit(git, "first");
+      receiver.awaitDeliveries(200, 2);
+
+      admin.post(project.apiPath("/transfer"), Map.of("new_owner", user.login()));
+      pushCommit(git, "private");
+      admin.post(project.apiPath("/transfer"), Map.of("new_owner", project.owner()));
+      String lastId = pushCommit(git, "last");
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> receiver.listPushedIds("refs/heads/main").contains(lastId));
+      assertThat(receiver.listPushedIds("refs/heads/main")).containsExactly(firstId, lastId);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static String pushCommit(StockGit git, String content) {
+    String commitId = git.commitFile("file", content, "Change the file");
+    git.run("push", "origin", "main");
+    return commitId;
+  }
+}

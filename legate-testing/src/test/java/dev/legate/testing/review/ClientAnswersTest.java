@@ -1,0 +1,158 @@
+package dev.legate.testing.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that must get an exact answer or a refusal. */
+class ClientAnswersTest {
+  private ReviewFixture fixture;
+  private TestProject project;
+  private RestClient api;
+
+  @BeforeEach
+  void createProject(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    project = fixture.project;
+    api = fixture.primary.api(fixture.asha);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-release-edit-recreates-tag.md", message = "Expecting empty")
+  void editsReleaseWithoutRecreatingItsDeletedTag() {
+    JsonNode release = api.post(project.apiPath("/releases"), Map.of("tag_name", "v1"));
+    api.delete(project.apiPath("/git/refs/tags/v1"));
+
+    api.patch(project.apiPath("/releases/" + release.path("id")), Map.of("body", "Notes"));
+
+    assertThat(api.get(project.apiPath("/tags"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-ignored-fields.md", message = "expected: 422")
+  void refusesMakeLatestThatItCannotApply() {
+    String path = project.apiPath("/releases");
+    JsonNode first = api.post(path, Map.of("tag_name", "v1", "make_latest", "true"));
+    api.post(path, Map.of("tag_name", "v2"));
+    api.patch(path + "/" + first.path("id"), Map.of("make_latest", "false"));
+
+    assertThat(api.send("POST", path, Map.of("tag_name", "v3", "make_latest", "false")).status())
+        .isEqualTo(422);
+    assertThat(
+            api.send("PATCH", path + "/" + first.path("id"), Map.of("make_latest", "true"))
+                .status())
+        .isEqualTo(422);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-release-hidden-after-cut.md", message = "expected: 200")
+  void findsReleaseOfReplicaBesideDraftOfPrimary() {
+    fixture.git.run("push", fixture.primary.remoteUrl(fixture.asha, project), "HEAD:refs/tags/v1");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    api.post(project.apiPath("/releases"), Map.of("tag_name", "v1", "draft", true));
+    fixture.replica.api(fixture.asha).post(project.apiPath("/releases"), Map.of("tag_name", "v1"));
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    api.put(project.apiPath("/collaborators/" + fixture.ben.login()), Map.of("permission", "read"));
+
+    assertThat(
+            fixture
+                .primary
+                .api(fixture.ben)
+                .send("GET", project.apiPath("/releases/tags/v1"), null)
+                .status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-malformed-query-dropped.md", message = "expected: 400")
+  void refusesMalformedQuery() {
+    assertThat(api.send("GET", project.apiPath("/contents?ref=%ff"), null).status()).isEqualTo(400);
+    assertThat(
+            fixture
+                .git
+                .runInShell(
+                    "curl -s -H 'Authorization: token %s' '%s?ref=50%%'"
+                        .formatted(
+                            fixture.asha.token(),
+                            fixture.primary.url().resolve(project.apiPath("/contents"))))
+                .stdout())
+        .contains("percent-encoded");
+    assertThat(
+            WebSession.signIn(fixture.primary.url(), fixture.asha.token())
+                .get("/projects?q=%ff")
+                .statusCode())
+        .isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-malformed-query-dropped.md", message = "must not be blank")
+  void decodesAssetNameWhateverTheCharsetOfItsContent() {
+    JsonNode release = api.post(project.apiPath("/releases"), Map.of("tag_name", "v1"));
+
+    RestResponse response =
+        api.send(
+            "POST",
+            project.apiPath("/releases/" + release.path("id") + "/assets?name=caf%C3%A9"),
+            "content",
+            Map.of("Content-Type", "application/zip; charset=binary"));
+
+    assertThat(response.requireSuccess().json().path("name").asText()).isEqualTo("café");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-command-corrupts-text.md", message = "UTF-8 locale")
+  void refusesArgumentThatTheLocaleCannotDecode() {
+    int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
+    ProcessBuilder command =
+        fixture.primary.prepareCli(
+            fixture.asha, "review", "comment", project.fullName(), Integer.toString(number), "-m");
+    command
+        .command()
+        .addAll(0, List.of("sh", "-c", "exec \"$@\" \"$(printf 'caf\\303\\251')\"", "sh"));
+    command.environment().put("LC_ALL", "C");
+
+    assertThat(ProcessResult.run(command, TestCluster.TIMEOUT).output()).contains("UTF-8 locale");
+    assertThat(api.get(fixture.formatIssuePath(number, "/comments"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-patch-omits-merges.md", message = "added in the merge")
+  void givesPatchWithTheContentOfAMergeOrRefuses() {
+    int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
+    StockGit git = fixture.git;
+    String headId = git.resolveRevision("HEAD");
+    git.run("switch", "--detach", "HEAD~");
+    git.commitFile("side.txt", "side\n", "Add a file");
+    git.run("merge", "--no-commit", headId);
+    git.commitFile("merge.txt", "added in the merge\n", "Merge");
+    fixture.push(
+        fixture.primary,
+        "HEAD:refs/heads/" + api.get(fixture.formatPullPath(number, "")).at("/head/ref").asText());
+
+    RestResponse response =
+        api.send(
+            "GET",
+            fixture.formatPullPath(number, ""),
+            null,
+            Map.of("Accept", "application/vnd.github.patch"));
+
+    assertThat(response.body())
+        .contains(response.status() == 200 ? "added in the merge" : "merge commit");
+  }
+}
