@@ -46,6 +46,12 @@ public final class LegateCommand {
   private LegateCommand() {}
 
   public static void main(String[] arguments) {
+    // The JVM decodes arguments in the locale's charset, and replaces the bytes that it cannot.
+    if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println(
+          "error: an argument is not valid in the locale's charset; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     System.exit(
         Stream.of(arguments)
             .findFirst()

@@ -2,6 +2,7 @@ package dev.legate.server.email;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import dev.legate.server.auth.Secrets;
 import jakarta.mail.Message;
@@ -14,6 +15,7 @@ import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.eclipse.angus.mail.smtp.SMTPAddressFailedException;
@@ -93,6 +95,10 @@ final class SmtpSender {
   }
 
   private MimeMessage createMessage(AttentionEmail email) throws MessagingException {
+    // The library would send the low byte of each character, which gives another address.
+    if (!CharMatcher.ascii().matchesAllOf(email.address())) {
+      throw new AddressException("The address is not ASCII", email.address());
+    }
     var message =
         new MimeMessage(session) {
           @Override
@@ -119,7 +125,8 @@ final class SmtpSender {
     return switch (failure) {
       case AddressException _ -> Result.REJECTED;
       case SMTPAddressFailedException recipient -> classifyReply(recipient.getReturnCode());
-      case SMTPSendFailedException content when content.getCommand().equals(".") ->
+      case SMTPSendFailedException content
+          when List.of("DATA", ".").contains(content.getCommand()) ->
           classifyReply(content.getReturnCode());
       default -> Result.UNAVAILABLE;
     };

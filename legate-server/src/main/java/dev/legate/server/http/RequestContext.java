@@ -1,6 +1,7 @@
 package dev.legate.server.http;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
@@ -31,6 +32,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, with the identity and the project that its access rule established. */
@@ -148,7 +151,14 @@ public final class RequestContext {
 
   /** Returns a query parameter. An empty value counts as absent. */
   public Optional<String> queryParam(String name) {
-    return Optional.ofNullable(Strings.emptyToNull(http.queryParam(name)));
+    // Javalin would drop a malformed parameter, and decode the others with the body's charset.
+    Fields parameters = new Fields(/* caseSensitive= */ true);
+    try {
+      UrlEncoded.decodeTo(Strings.nullToEmpty(http.queryString()), parameters::add, UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw HttpError.badRequest("The query string is not percent-encoded UTF-8");
+    }
+    return Optional.ofNullable(Strings.emptyToNull(parameters.getValue(name)));
   }
 
   /** Returns the body of a Git route as a stream that fails once the caller has lost access. */

@@ -100,10 +100,10 @@ final class FileWriteRoutes {
             .queryParam("sha")
             .map(sha ->
                 new FileBody(
-                    context.http().queryParam("message"),
+                    context.queryParam("message").orElse(null),
                     null,
                     sha,
-                    context.http().queryParam("branch"),
+                    context.queryParam("branch").orElse(null),
                     null,
                     null))
             .orElseGet(() -> context.readBody(FileBody.class));

@@ -37,7 +37,8 @@ final class ReleaseRoutes {
       @Nullable String name,
       @Nullable String body,
       @Nullable Boolean draft,
-      @Nullable Boolean prerelease) {
+      @Nullable Boolean prerelease,
+      @Nullable String makeLatest) {
     Release applyTo(Release base) {
       Release.Builder release = base.toBuilder();
       Optional.ofNullable(tagName).ifPresent(release::setTagName);
@@ -109,13 +110,17 @@ final class ReleaseRoutes {
   private void putRelease(RepositoryRequest request, Release base) throws IOException {
     RequestContext context = request.context();
     Parameters.rejectFields(context, "generate_release_notes", "discussion_category_name");
-    Release release = context.readBody(ReleaseInput.class).applyTo(base);
+    ReleaseInput input = context.readBody(ReleaseInput.class);
+    Release release = input.applyTo(base);
     if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
       throw HttpError.invalid("tag_name cannot change; create another release");
     }
     if (request.view().log().findResult(context.requestId()).isEmpty()) {
       new Releases(request.view()).checkRelease(release);
-      createMissingTag(request, release);
+      requireLatestAsRequested(request, release, input.makeLatest());
+      if (base.getId() == 0 || base.getDraft()) {
+        createMissingTag(request, release);
+      }
     }
     long id =
         store
@@ -130,6 +135,29 @@ final class ReleaseRoutes {
             context.access().projectId(),
             snapshot -> new Releases(snapshot.project()).findRelease(id).orElseThrow());
     context.respond(base.getId() == 0 ? 201 : 200, renderRelease(request, stored));
+  }
+
+  private static void requireLatestAsRequested(
+      RepositoryRequest request, Release release, @Nullable String makeLatest) {
+    if (makeLatest == null || makeLatest.equals("legacy") || release.getPrerelease()) {
+      return;
+    }
+    boolean latest =
+        release.getId() == 0
+            || new Releases(request.view())
+                    .listReleases(
+                        other ->
+                            other.getId() == release.getId()
+                                || !(other.getDraft() || other.getPrerelease()),
+                        0,
+                        1)
+                    .stream()
+                    .allMatch(newest -> newest.getId() == release.getId());
+    if (!makeLatest.equals(Boolean.toString(latest))) {
+      throw HttpError.invalid(
+          "make_latest=%s is not supported here: the latest release is the last one created"
+              .formatted(makeLatest));
+    }
   }
 
   private void createMissingTag(RepositoryRequest request, Release release) throws IOException {

@@ -77,6 +77,15 @@ final class EventEnqueuer {
         }
         startCursor(cursor, log, project, hook);
       }
+      if (hook.getTargetId() != project.getId()
+          && cursor.getTransferVersion() < project.getTransferVersion()) {
+        // The project may have returned, with records that belong to another owner.
+        long startPosition = findStartPosition(log, project);
+        if (startPosition > cursor.getLogPosition()) {
+          cursor.setLogPosition(startPosition).clearEventIndex().clearProcessed();
+        }
+        cursor.setTransferVersion(project.getTransferVersion());
+      }
       if (!cursor.hasProcessed()) {
         cursor
             .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))

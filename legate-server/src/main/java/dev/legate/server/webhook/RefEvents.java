@@ -161,6 +161,9 @@ final class RefEvents implements WebhookEvent.Source {
             .put("message", Ascii.truncate(info.message().stripTrailing(), MAX_TEXT_LENGTH, "..."))
             .put("timestamp", info.committer().time().toString())
             .put("url", htmlUrl + "/commit/" + commit.name());
+    if (info.message().stripTrailing().length() > MAX_TEXT_LENGTH) {
+      json.put("truncated", true);
+    }
     putSignature(json, "author", info.author());
     putSignature(json, "committer", info.committer());
     putPaths(json, walk, commit);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -22,9 +21,6 @@ class SmtpSenderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"šlice@example.com", "kovač@example.com"})
-  @ExpectedFailure(
-      journal = "bug-email-non-ascii-address.md",
-      message = "expected: REJECTED|RCPT TO:<alice")
   void sendsNothingToAnAddressThatSmtpWouldAlter(String address) throws IOException {
     assertThat(sendToServerThatRefusesData(address, "550")).isEqualTo(SmtpSender.Result.REJECTED);
     assertThat(commands).noneMatch(command -> command.startsWith("RCPT"));
@@ -32,9 +28,6 @@ class SmtpSenderTest {
 
   @ParameterizedTest
   @CsvSource({"554, REJECTED", "451, DEFERRED"})
-  @ExpectedFailure(
-      journal = "bug-rejected-email-blocks-others.md",
-      message = "but was: UNAVAILABLE")
   void attributesRefusalOfDataToTheMessage(String code, SmtpSender.Result expected)
       throws IOException {
     assertThat(sendToServerThatRefusesData("alice@example.com", code)).isEqualTo(expected);

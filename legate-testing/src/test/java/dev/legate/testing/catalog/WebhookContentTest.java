@@ -9,7 +9,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -24,7 +23,6 @@ class WebhookContentTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(journal = "bug-push-event-omits-content.md", message = "truncated")
   void marksShortenedCommitMessage() throws IOException {
     TestProject project = cluster.createProject(user);
     try (WebhookReceiver receiver = new WebhookReceiver()) {
@@ -33,12 +31,11 @@ class WebhookContentTest {
       git.commitFile("file", "text", "x".repeat(9000));
       git.run("push", "origin", "main");
 
-      assertThat(receiver.awaitDeliveries(200, 2).getLast().body()).contains("\"truncated\":true");
+      assertThat(receiver.awaitDeliveries(200, 1).getLast().body()).contains("\"truncated\":true");
     }
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-hook-gets-other-owners-events.md", message = "not expected")
   void sendsOrganizationNoPushFromWhileAnotherOwnedTheProject() throws IOException {
     TestProject project = new TestProject("org-" + user.login(), "ledger");
     admin.post("/api/v3/admin/organizations", Map.of("login", project.owner()));
@@ -50,7 +47,7 @@ class WebhookContentTest {
       StockGit git =
           StockGit.init(directory, cluster.primary().remoteUrl(cluster.admin(), project));
       String firstId = pushCommit(git, "first");
-      receiver.awaitDeliveries(200, 2);
+      receiver.awaitDeliveries(200, 1);
 
       admin.post(project.apiPath("/transfer"), Map.of("new_owner", user.login()));
       pushCommit(git, "private");

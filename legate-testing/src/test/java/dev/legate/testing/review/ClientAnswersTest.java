@@ -32,7 +32,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-release-edit-recreates-tag.md", message = "Expecting empty")
   void editsReleaseWithoutRecreatingItsDeletedTag() {
     JsonNode release = api.post(project.apiPath("/releases"), Map.of("tag_name", "v1"));
     api.delete(project.apiPath("/git/refs/tags/v1"));
@@ -43,7 +42,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-ignored-fields.md", message = "expected: 422")
   void refusesMakeLatestThatItCannotApply() {
     String path = project.apiPath("/releases");
     JsonNode first = api.post(path, Map.of("tag_name", "v1", "make_latest", "true"));
@@ -80,7 +78,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-malformed-query-dropped.md", message = "expected: 400")
   void refusesMalformedQuery() {
     assertThat(api.send("GET", project.apiPath("/contents?ref=%ff"), null).status()).isEqualTo(400);
     assertThat(
@@ -101,7 +98,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-malformed-query-dropped.md", message = "must not be blank")
   void decodesAssetNameWhateverTheCharsetOfItsContent() {
     JsonNode release = api.post(project.apiPath("/releases"), Map.of("tag_name", "v1"));
 
@@ -116,7 +112,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-command-corrupts-text.md", message = "UTF-8 locale")
   void refusesArgumentThatTheLocaleCannotDecode() {
     int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
     ProcessBuilder command =
