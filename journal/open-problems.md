@@ -1,6 +1,51 @@
 # Open problems
 
-Known faults, missed targets and unfinished work, as of format version 4. "Read" marks what was seen in the source and not run.
+"Read" marks what was seen in the source and not run. The [README](../README.md#known-issues) describes the open bugs. All were found by
+models. Each `bug-*.md` file here gives one bug's state.
+
+## Open in format version 5
+
+### With a test that is expected to fail
+
+- [Open: import refuses an export with a review number of 10,000,000 or more](bug-import-refuses-high-review-number.md)
+- [Open: a patch series gives other content than the review's head](bug-patch-omits-merges.md)
+- [One user's burst disconnects other users' clones](bug-progressing-clone-evicted.md)
+- [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
+- [Purged bytes stay on the disks after the purge reports `removed`](bug-purged-bytes-stay-on-disk.md)
+- [Open: a push after a rename reaches the renamed project](bug-push-after-rename-reaches-old-project.md)
+- [A copy of a push applied twice, and two equal deletions were both acknowledged](bug-push-copies.md)
+- [A refusal during an upload is lost](bug-refusal-lost-during-upload.md)
+- [Open: a release that was published in a cut is hidden afterwards](bug-release-hidden-after-cut.md)
+- [Four pushes that were run again in order never succeeded](bug-reruns-never-succeed.md)
+- [Open: a revoked token reads the metrics of a node without a majority](bug-revoked-token-reads-metrics.md)
+- [`site verify` exits with 0 without comparing a project in transit](bug-verify-skips-projects-in-transit.md)
+
+### Without a test
+
+- The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
+- [A revoked token's merge when ready](bug-revoked-token-merges-when-ready.md),
+  [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [memory in a drain](bug-forwards-in-drain-hold-memory.md),
+  [relayed SSH sessions](bug-ssh-relay-deadlock.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
+- Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
+  has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
+- A project move copies the leader's packs without walking the refs. `/readyz` passes while a data shard is unavailable.
+- An unknown SSH key can block an I/O thread. A REST write that gets no memory answers 504.
+
+### Leads
+
+- Read: `PATCH /git/refs` answers 200 without forwarding if the commit equals the local copy's, and stores no result for a repeat.
+- Read: a release's edit that equals a stale value gets no stamp, and a refused release can leave its tag.
+- Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
+- Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
+
+### Checks
+
+- On `d62be848`, the history checker ran for 10 minutes with `payloadRetention=20s` and `recordRetention=40s`: 71,933 operations,
+  245 faults of nodes, sites and the link, and no violation. Nothing confirmed that a prune ran, and the run was not repeated on format 4.
+- Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
+  accepts [a rerun that fails once](bug-reruns-never-succeed.md). `OverloadTest` still repeats a request whose refusal was lost.
+
+The sections below date from format version 4. Where a `bug-*.md` file records a fix, it replaces their entry.
 
 ## Faults and risks
 
