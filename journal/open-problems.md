@@ -26,10 +26,19 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [A revoked token's merge when ready](bug-revoked-token-merges-when-ready.md),
   [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [memory in a drain](bug-forwards-in-drain-hold-memory.md),
   [relayed SSH sessions](bug-ssh-relay-deadlock.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
+- [Merge when ready on a replaced approval](bug-merge-on-replaced-queued-approval.md).
 - Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
   has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
 - A project move copies the leader's packs without walking the refs. `/readyz` passes while a data shard is unavailable.
 - An unknown SSH key can block an I/O thread. A REST write that gets no memory answers 504.
+
+### Unfinished fixes
+
+These commits are in the history, but their changes are not applied, because their tests have not passed. Cherry-pick them.
+
+- `9a294a6f..f7149c2b`: merges during a cut, threads, dismissals, check runs and missed statuses.
+- `3121b325..3bd1d7e0`: restores, recoveries, snapshots, late changes of settings and the unprotected default branch.
+- `9a294a6f..44b9c036`: merge rules.
 
 ### Leads
 
@@ -42,6 +51,9 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 - On `d62be848`, the history checker ran for 10 minutes with `payloadRetention=20s` and `recordRetention=40s`: 71,933 operations,
   245 faults of nodes, sites and the link, and no violation. Nothing confirmed that a prune ran, and the run was not repeated on format 4.
+- The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
+  in alternating runs: a push's median was 43.0 and 41.2 ms, against 39.3 and 40.7 ms on `9f4fdfa5`. The first run of each exceeded the
+  70 s timeout of the measurement.
 - Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md). `OverloadTest` still repeats a request whose refusal was lost.
 
