@@ -27,6 +27,14 @@ models. Each `bug-*.md` file here gives one bug's state.
   [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [memory in a drain](bug-forwards-in-drain-hold-memory.md),
   [relayed SSH sessions](bug-ssh-relay-deadlock.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - [Merge when ready on a replaced approval](bug-merge-on-replaced-queued-approval.md).
+- A comment on a revision that only a retired site had makes the review's comments answer 404 and fails the export. After the next push
+  it names that other commit (`ReviewRescue`).
+- A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
+  because `BackupWriter` copies the catalog last.
+- Seen once: the runbook's LFS repair exits with 0 and repairs nothing if the file is altered at the same size on every node.
+  `LfsService.hasFile` compares only the size. It works after the files are deleted.
+- Seen once: an approval that format 4 queued after its voter's veto is listed last after the upgrade, but the veto still blocks.
+- Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
 - Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
   has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
 - A project move copies the leader's packs without walking the refs. `/readyz` passes while a data shard is unavailable.
@@ -46,6 +54,9 @@ These commits are in the history, but their changes are not applied, because the
 - Read: a release's edit that equals a stale value gets no stamp, and a refused release can leave its tag.
 - Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
 - Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
+- Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
+  of format 3. A cut of one node's RPC port slowed the other nodes' pushes. `review-requested:` still matched after that user's vote.
+- Read: a project's creation or `site retire` during a backup may be split too. Some review webhooks look users up when they render.
 
 ### Checks
 
@@ -56,6 +67,10 @@ These commits are in the history, but their changes are not applied, because the
   70 s timeout of the measurement.
 - Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md). `OverloadTest` still repeats a request whose refusal was lost.
+- `RequestTableTest.delayedCopyHasNoEffectAfterAnyNumberOfRefusals` was weakened. The history checker accepts an acknowledged copy after
+  its branch's deletion. The cluster test of a refused atomic push has no cut.
+- One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
+  repeated deletion, is unknown.
 
 The sections below date from format version 4. Where a `bug-*.md` file records a fix, it replaces their entry.
 
