@@ -1,0 +1,11 @@
+# Open: review open after direct push
+
+**Found by:** the developers, models.
+
+**Symptom:** A review whose commits were pushed to its target stays open.
+
+**Cause:** A push updates only the reviews of which the branch is the source.
+
+**Fix:** None was attempted, for lack of time.
+
+**Test:** `reviewIsMergedWhenItsCommitsArePushedToTheTarget` in `MergeRuleEnforcementTest`, expected to fail.

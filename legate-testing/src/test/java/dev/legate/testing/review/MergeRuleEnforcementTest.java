@@ -1,0 +1,303 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The merge rules hold through renames and moving bases, and every report agrees. */
+class MergeRuleEnforcementTest {
+  private static final Map<String, ?> REQUIRE_OWNERS =
+      Map.of("required_pull_request_reviews", Map.of("require_code_owner_reviews", true));
+  private static final Map<String, ?> CI_CHECK = Map.of("contexts", List.of("ci"));
+
+  private final ReviewFixture fixture;
+  private final TestSite replica;
+  private final StockGit git;
+  private final RestClient api;
+
+  MergeRuleEnforcementTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    replica = fixture.replica;
+    git = fixture.git;
+    api = replica.api(fixture.asha);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-approval-survives-moved-base.md", message = "successfully merged")
+  void approvalEndsWhenAMovedBaseAddsEditsToTheDiff() {
+    int fix = openApprovedReview("fix", "app.txt", "fixed\n");
+    git.run("switch", "--create", "bangalore/docs");
+    git.run("revert", "--no-edit", "HEAD");
+    git.commitFile("docs.txt", "docs\n", "Add docs");
+    int number = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    fixture.approveReview(replica, fixture.ben, number);
+    tryMerge(fix).requireSuccess();
+
+    assertRefused(tryMerge(number), 405, "0 of 1 required approvals");
+    fixture.approveReview(replica, fixture.ben, number);
+    tryMerge(number).requireSuccess();
+  }
+
+  @Test
+  void approvalHoldsWhenAMovedBaseOnlyShortensTheDiff() {
+    int parent = openApprovedReview("parent", "a.txt", "a\n");
+    git.run("switch", "--create", "bangalore/child");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int child = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    fixture.approveReview(replica, fixture.ben, child);
+    tryMerge(parent).requireSuccess();
+
+    assertThat(getValidity(child)).isEqualTo("current");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "but was: \"current\"")
+  void pusherStaysAContributorThroughRenames() {
+    fixture.protectMain(Map.of("required_status_checks", CI_CHECK));
+    git.commitFile("a.txt", "a\n", "Add a");
+    pushAs(fixture.ben, "refs/heads/bangalore/first");
+    int number =
+        api.post(
+                fixture.project.apiPath("/pulls"),
+                Map.of("title", "Add a", "head", "bangalore/first", "base", "main"))
+            .path("number")
+            .asInt();
+    reportStatus(fixture.chen, "failure");
+    tryRename(fixture.asha, "first", "second").requireSuccess();
+    tryRename(fixture.asha, "second", "third").requireSuccess();
+    reportStatus(fixture.ben, "success");
+    fixture.approveReview(replica, fixture.ben, number);
+
+    assertThat(getValidity(number)).isEqualTo("contributor");
+    assertRefused(tryMerge(number), 405, "ci reports failure");
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-rename-changes-approvals.md",
+      message = "\"current\", \"contributor\"")
+  void renamingTheSourceMakesNobodyAContributor() {
+    int number = openApprovedReview("first", "a.txt", "a\n");
+    tryRename(fixture.chen, "first", "second").requireSuccess();
+    fixture.approveReview(replica, fixture.chen, number);
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("current", "current");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "but was: \"outdated\"")
+  void approvalCarriesOverAfterTheTargetIsRenamed() {
+    fixture.push(replica, "main:refs/heads/bangalore/parent");
+    int number = openChildReview();
+    fixture.advanceMain("c.txt", "c\n");
+    fixture.push(replica, "main:refs/heads/bangalore/parent");
+    tryRename(fixture.asha, "parent", "next").requireSuccess();
+    api.put(fixture.formatPullPath(number, "/update-branch"), Map.of());
+
+    assertThat(getValidity(number)).isEqualTo("carried_over");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-symbolic-link-as-codeowners.md", message = "successfully merged")
+  void symbolicLinkAsCodeOwnersBlocksMerges() throws IOException {
+    Files.createSymbolicLink(
+        Files.createDirectory(git.directory().resolve(".github")).resolve("CODEOWNERS"),
+        Path.of("../CODEOWNERS"));
+    git.run("add", ".github");
+    git.commitFile("CODEOWNERS", "* @" + fixture.chen.login(), "Add owners");
+    fixture.push(replica, "main");
+    fixture.protectMain(REQUIRE_OWNERS);
+
+    assertRefused(tryMerge(openApprovedReview("work", "a.txt", "a\n")), 405, "symbolic link");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-invalid-codeowners-merges.md", message = "successfully merged")
+  void reviewCannotMakeCodeOwnersInvalid() {
+    fixture.protectMain(REQUIRE_OWNERS);
+
+    assertRefused(
+        tryMerge(openApprovedReview("owners", "CODEOWNERS", "!docs/ @ben\n")),
+        405,
+        "CODEOWNERS line 1");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "but was: 200")
+  void lastPushApprovalNeedsARequiredApproval() {
+    Map<String, ?> reviews =
+        Map.of("require_last_push_approval", true, "required_approving_review_count", 0);
+
+    assertRefused(
+        api.send(
+            "PUT",
+            fixture.project.apiPath("/branches/main/protection"),
+            Map.of("required_pull_request_reviews", reviews)),
+        422,
+        "require_last_push_approval");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "successfully merged")
+  void rebaseAddsNoMergeCommitToALinearBranch() {
+    fixture.protectMain(Map.of("required_linear_history", true));
+    git.run("switch", "--create", "side");
+    git.commitFile("a.txt", "a\n", "Add a");
+    git.run("switch", "main");
+    git.run("merge", "--no-ff", "-m", "Merge\n\nChange-Id: Ia", "side");
+    int number = fixture.push(replica, "HEAD:refs/for/main").getFirst();
+
+    assertRefused(
+        fixture.tryMerge(replica, number, Map.of("merge_method", "rebase")), 405, "linear history");
+    fixture.tryMerge(replica, number, Map.of("merge_method", "squash")).requireSuccess();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "successfully merged")
+  void siteAdministratorsNarrowTokenIsSubjectToRestrictions() {
+    RestClient admin = replica.api(fixture.cluster.admin());
+    admin.put("/api/v3/users/" + fixture.chen.login() + "/site_admin", null);
+    String token =
+        admin
+            .post(
+                "/api/v3/admin/users/" + fixture.chen.login() + "/authorizations",
+                Map.of("scopes", List.of("repo")))
+            .path("token")
+            .asText();
+    fixture.protectMain(Map.of("restrictions", Map.of("users", List.of(fixture.ben.login()))));
+    String path = fixture.formatPullPath(openApprovedReview("work", "a.txt", "a\n"), "/merge");
+
+    assertRefused(
+        new RestClient(replica.url(), token).send("PUT", path, Map.of()),
+        403,
+        "is not among those");
+    api.put(path, Map.of());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "but was: 201")
+  void reviewCannotTargetAQueueBranch() {
+    enqueueReview("queued");
+    String branch = awaitQueueBranch("pr-");
+    git.commitFile("b.txt", "b\n", "Add b");
+    fixture.push(replica, "HEAD:refs/heads/bangalore/other");
+
+    assertRefused(
+        api.send(
+            "POST",
+            fixture.project.apiPath("/pulls"),
+            Map.of("title", "Add b", "head", "bangalore/other", "base", branch)),
+        422,
+        "only the merge queue");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-reports-disagree-with-merge-rules.md", message = "SUCCESS")
+  void rollupIgnoresTheAuthorsSuccessAfterAFailure() {
+    fixture.protectMain(Map.of("required_status_checks", CI_CHECK));
+    int number = openApprovedReview("work", "a.txt", "a\n");
+    reportStatus(fixture.chen, "failure");
+    reportStatus(fixture.asha, "success");
+    String query =
+        "{node(id: %s) {... on PullRequest {commits(last: 1) {nodes {commit {statusCheckRollup {state}}}}}}}"
+            .formatted(api.get(fixture.formatPullPath(number, "")).path("node_id"));
+
+    assertThat(api.post("/api/graphql", Map.of("query", query)).findValuesAsText("state"))
+        .containsExactly("FAILURE");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: \"open\"")
+  void reviewIsMergedWhenItsCommitsArePushedToTheTarget() {
+    int number = openApprovedReview("work", "a.txt", "a\n");
+    fixture.push(replica, "HEAD:main");
+
+    await()
+        .untilAsserted(() ->
+            assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("merged"));
+  }
+
+  private int openApprovedReview(String name, String path, String content) {
+    int number = fixture.openReview(replica, name, path, content);
+    fixture.approveReview(replica, fixture.ben, number);
+    return number;
+  }
+
+  @CanIgnoreReturnValue
+  private int openChildReview() {
+    git.run("switch", "--create", "bangalore/child");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int number =
+        fixture
+            .push(replica, "-o", "review.create", "-o", "review.target=bangalore/parent", "HEAD")
+            .getFirst();
+    fixture.approveReview(replica, fixture.ben, number);
+    return number;
+  }
+
+  @CanIgnoreReturnValue
+  private int enqueueReview(String name) {
+    fixture.protectMain(Map.of("merge_queue", true, "required_status_checks", CI_CHECK));
+    int number = openApprovedReview(name, name + ".txt", "text\n");
+    reportStatus(fixture.chen, "success");
+    api.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    return number;
+  }
+
+  private String awaitQueueBranch(String namePrefix) {
+    String path =
+        fixture.project.apiPath("/git/matching-refs/heads/gh-readonly-queue/main/" + namePrefix);
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> api.get(path), refs -> !refs.isEmpty())
+        .at("/0/ref")
+        .asText()
+        .substring("refs/heads/".length());
+  }
+
+  private RestResponse tryMerge(int number) {
+    return fixture.tryMerge(replica, number, Map.of());
+  }
+
+  private RestResponse tryRename(TestUser user, String oldName, String newName) {
+    return replica
+        .api(user)
+        .send(
+            "POST",
+            fixture.project.apiPath("/branches/bangalore/" + oldName + "/rename"),
+            Map.of("new_name", "bangalore/" + newName));
+  }
+
+  private void pushAs(TestUser user, String ref) {
+    git.run("push", replica.remoteUrl(user, fixture.project), "HEAD:" + ref);
+  }
+
+  private void reportStatus(TestUser user, String state) {
+    replica
+        .api(user)
+        .post(
+            fixture.project.apiPath("/statuses/" + git.resolveRevision("HEAD")),
+            Map.of("context", "ci", "state", state));
+  }
+
+  private String getValidity(int number) {
+    return fixture.getReview(number, "").at("/votes/0/validity").asText();
+  }
+}
