@@ -1,5 +1,8 @@
 package dev.legate.server.diff;
 
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.BitSet;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +28,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.junit.jupiter.api.Test;
 
 class DiffServiceTest {
+  private static final int SUBSET_LINE_COUNT = 30;
   private static final String TEXT =
       IntStream.rangeClosed(1, 40).mapToObj("line %d;\n"::formatted).collect(joining());
 
@@ -172,7 +176,7 @@ class DiffServiceTest {
             Map.of("a", TEXT.replace("line 9;", "theirs")),
             Map.of("a", TEXT.replace("line 9;", "both")));
 
-    assertThat(listChangedLines(first, second)).containsExactly("theirs", "both");
+    assertThat(listChangedLines(first, second)).containsExactly("ours", "both", "theirs", "both");
   }
 
   @Test
@@ -251,6 +255,64 @@ class DiffServiceTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-comparison-hides-removed-line.md", message = "-check")
+  void separatesAuthoredEditFromAdjacentEditOfTheTarget() throws IOException {
+    String upstream = "import sys\n" + TEXT;
+    CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\nlog\n"));
+    CommitRange second =
+        createRange(
+            Map.of("a", upstream), Map.of("a", "import sys\nimport time\n" + TEXT + "log\n"));
+
+    assertThat(listAuthoredLines(diffs.diffRevisions(reader, first, second).files()))
+        .containsExactly("+import time", "-check");
+  }
+
+  /** Each version is a subset of the same unique lines, so membership gives the expected edits. */
+  @Property(seed = "1", tries = 1000)
+  void showsEveryDifferenceBetweenRevisionsThatTheTargetDidNotMake(@ForAll Random random)
+      throws IOException {
+    BitSet oldBase = flipBits(new BitSet(), 0.7, random);
+    BitSet oldHead = flipBits(oldBase, 0.1, random);
+    BitSet newBase = flipBits(oldBase, 0.1, random);
+    BitSet rebased = (BitSet) oldHead.clone();
+    rebased.xor(oldBase);
+    rebased.xor(newBase);
+    BitSet newHead = flipBits(rebased, 0.05, random);
+    List<FileDiff> files =
+        diffs
+            .diffRevisions(
+                reader,
+                createRange(toTree(oldBase), toTree(oldHead)),
+                createRange(toTree(newBase), toTree(newHead)))
+            .files();
+
+    List<String> shownLines = listAuthoredLines(files);
+    for (int line = 0; line < SUBSET_LINE_COUNT; line++) {
+      BitSet reference = oldBase.get(line) == newBase.get(line) ? oldHead : newBase;
+      if (newHead.get(line) != reference.get(line)) {
+        assertThat(shownLines).contains((newHead.get(line) ? "+" : "-") + line);
+      }
+    }
+    for (FileDiff file : files) {
+      TextDiff text = diffs.readText(reader, file);
+      List<DiffLine> rows = text.readRows(0, text.rowCount());
+      assertThat(joinRowsExcept(rows, Kind.DELETED)).isEqualTo(toTree(newHead).get("a"));
+      assertThat(joinRowsExcept(rows, Kind.ADDED))
+          .isEqualTo(toTree(file.againstBase() ? newBase : oldHead).get("a"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-comparison-hides-removed-line.md", message = "-check")
+  void showsLineThatRevisionWithoutBaseRemoved() throws IOException {
+    CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\n"));
+    CommitRange second = new CommitRange(null, repository.createCommit(Map.of("a", TEXT)));
+
+    assertThat(listAuthoredLines(diffs.diffRevisions(reader, first, second).files()))
+        .contains("-check", "+line 1;");
+  }
+
+  @Test
   void showsEditThatRebasedRevisionDropped() throws IOException {
     CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\n"));
     CommitRange second = createRange(Map.of("a", TEXT, "b", "1\n"), Map.of("a", TEXT, "b", "1\n"));
@@ -269,13 +331,39 @@ class DiffServiceTest {
 
   private List<String> listChangedLines(CommitRange first, CommitRange second) throws IOException {
     List<FileDiff> files = diffs.diffRevisions(reader, first, second).files();
-    assertThat(files).hasSize(1);
-    TextDiff text = diffs.readText(reader, files.getFirst());
-    return text.computeHunks(100, List.of()).stream()
-        .flatMap(hunk -> text.readRows(hunk.startRow(), hunk.endRow()).stream())
-        .filter(line -> line.kind() != Kind.CONTEXT)
-        .map(DiffLine::text)
+    assertThat(files.stream().map(FileDiff::path).distinct()).hasSize(1);
+    return listVisibleChanges(files).stream().map(DiffLine::text).toList();
+  }
+
+  private List<String> listAuthoredLines(List<FileDiff> files) throws IOException {
+    return listVisibleChanges(files).stream()
+        .filter(line -> !line.fromRebase())
+        .map(line -> (line.kind() == Kind.ADDED ? "+" : "-") + line.text())
         .toList();
+  }
+
+  private List<DiffLine> listVisibleChanges(List<FileDiff> files) throws IOException {
+    List<DiffLine> lines = new ArrayList<>();
+    for (FileDiff file : files) {
+      TextDiff text = diffs.readText(reader, file);
+      for (Hunk hunk : text.computeHunks(100, List.of())) {
+        lines.addAll(text.readRows(hunk.startRow(), hunk.endRow()));
+      }
+    }
+    lines.removeIf(line -> line.kind() == Kind.CONTEXT);
+    return lines;
+  }
+
+  private static BitSet flipBits(BitSet original, double probability, Random random) {
+    BitSet flipped = (BitSet) original.clone();
+    IntStream.range(0, SUBSET_LINE_COUNT)
+        .filter(_ -> random.nextDouble() < probability)
+        .forEach(flipped::flip);
+    return flipped;
+  }
+
+  private static Map<String, String> toTree(BitSet lines) {
+    return Map.of("a", lines.stream().mapToObj(line -> line + "\n").collect(joining()));
   }
 
   private TextDiff diffText(String oldText, String newText) throws IOException {
