@@ -10,7 +10,7 @@
 !{FileDiff diff = file.diff();}
 !{FileChange change = diff.change();}
 !{boolean collapsed = file.isViewed() && file.lazy();}
-<section id="${file.id()}" class="card file ${collapsed ? "collapsed" : ""}" data-path="${diff.path()}" data-source="${file.fragmentUrl()}">
+<section id="${file.id()}" class="card file ${collapsed ? "collapsed" : ""}" data-commentable="${file.source().overlay().isReview()}" data-path="${diff.path()}" data-source="${file.fragmentUrl()}">
   <div class="card-header">
     <button type="button" class="link-button" data-toggle-file aria-label="Show or hide the file" aria-expanded="${String.valueOf(!collapsed)}">@template.ui.icon("chevron")</button>
     <div class="row grow">

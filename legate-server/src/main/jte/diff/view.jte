@@ -33,7 +33,7 @@
       <input type="search" data-filter aria-label="Filter files" placeholder="Filter files">
       @template.diff.tree(diff.tree(), diff.source().overlay().viewedPaths())
     </nav>
-    <div class="stack" data-commentable="${diff.source().overlay().isReview()}">
+    <div class="stack">
       @for(FileView file : diff.files().items())
         @template.diff.file(page, file)
       @endfor

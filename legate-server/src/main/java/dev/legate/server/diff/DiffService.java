@@ -68,7 +68,7 @@ public final class DiffService {
    * Returns what the author changed between two revisions of a review. Line numbers are those of
    * the two heads. Edits that a rebase brought in are {@linkplain LineEdit#fromRebase marked}, and
    * files that have no other change are omitted. A file in which {@code newRevision} overrides a
-   * change of the target is {@linkplain FileDiff#againstBase compared with its base} instead.
+   * change of the target is {@linkplain FileDiff#againstBase compared with its base} too.
    */
   public TreeDiff diffRevisions(
       ObjectReader reader, CommitRange oldRevision, CommitRange newRevision) throws IOException {
@@ -82,9 +82,10 @@ public final class DiffService {
     TreeDiff oldDiff = diffTrees(reader, oldTrees);
     TreeDiff newDiff = diffTrees(reader, newTrees);
     if (newBase == null || oldDiff.truncated() || newDiff.truncated()) {
+      TreeDiff headDiff = diffTrees(reader, heads);
       return new TreeDiff(
-          newDiff.files().stream().map(FileDiff::markAgainstBase).toList(),
-          newDiff.omittedFileCount());
+          RebaseFilter.combineDiffs(headDiff.files(), newDiff.files()),
+          Math.max(headDiff.omittedFileCount(), newDiff.omittedFileCount()));
     }
     return computeIfAbsent(
         new RevisionPair(oldTrees, newTrees),

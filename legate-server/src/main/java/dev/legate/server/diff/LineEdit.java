@@ -20,8 +20,4 @@ public record LineEdit(int oldStart, int oldEnd, int newStart, int newEnd, boole
   public int addedCount() {
     return newEnd - newStart;
   }
-
-  LineEdit markFromRebase() {
-    return new LineEdit(oldStart, oldEnd, newStart, newEnd, true);
-  }
 }

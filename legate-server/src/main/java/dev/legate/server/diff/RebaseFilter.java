@@ -1,25 +1,27 @@
 package dev.legate.server.diff;
 
 import dev.legate.server.diff.FileDiff.Content;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the author's edits from the target branch's in a diff between two revisions.
  *
- * <p>An edit is attributed to the rebase only if the diff between the two bases has the same edit,
- * on lines that neither revision touches. So a conflict resolution is always shown, and an
- * ambiguous alignment shows too much, never too little.
+ * <p>A line is attributed to the rebase only if the diff between the two bases adds or deletes it,
+ * and its revision does not touch it. So a conflict resolution is always shown, and an ambiguous
+ * alignment shows too much, never too little.
  *
  * <p>A revision that overrides a change of the target may leave no trace of that between the heads.
- * Such a file is shown against the new base, which is the change that a merge makes.
+ * Such a file is also shown against the new base, which is the change that a merge makes.
  */
 final class RebaseFilter {
   private final Map<String, FileDiff> oldRevisionFiles;
@@ -46,7 +48,7 @@ final class RebaseFilter {
    */
   List<FileDiff> apply(TreeDiff headDiff, TreeDiff baseDiff) {
     Map<String, FileDiff> baseFiles = indexByPath(baseDiff);
-    Map<String, FileDiff> shownFiles = new TreeMap<>();
+    List<FileDiff> shownFiles = new ArrayList<>();
     Set<FileChange> keptChanges = new HashSet<>();
     for (FileDiff file : headDiff.files()) {
       FileDiff upstream = findUpstream(file.change(), baseFiles);
@@ -55,7 +57,7 @@ final class RebaseFilter {
         keptChanges.add(upstream.change());
       }
       if (upstream == null || hasOtherChange(marked, upstream)) {
-        shownFiles.put(file.path(), marked);
+        shownFiles.add(marked);
       }
     }
     Set<String> overriddenPaths = new HashSet<>();
@@ -64,12 +66,22 @@ final class RebaseFilter {
         overriddenPaths.addAll(listPaths(upstream));
       }
     }
-    for (FileDiff own : newRevisionFiles.values()) {
-      if (listPaths(own).stream().anyMatch(overriddenPaths::contains)) {
-        shownFiles.put(own.path(), own.markAgainstBase());
-      }
+    return combineDiffs(
+        shownFiles,
+        newRevisionFiles.values().stream()
+            .filter(own -> listPaths(own).stream().anyMatch(overriddenPaths::contains))
+            .toList());
+  }
+
+  /** Returns the files of both diffs by path, each one between the heads before its supplement. */
+  static List<FileDiff> combineDiffs(List<FileDiff> betweenHeads, List<FileDiff> againstBase) {
+    List<FileDiff> files = new ArrayList<>(betweenHeads);
+    Set<String> paths = betweenHeads.stream().map(FileDiff::path).collect(Collectors.toSet());
+    for (FileDiff file : againstBase) {
+      files.add(paths.contains(file.path()) ? file.markAsSupplement() : file.markAgainstBase());
     }
-    return List.copyOf(shownFiles.values());
+    files.sort(Comparator.comparing(FileDiff::path));
+    return List.copyOf(files);
   }
 
   /** Returns the change between the bases of the file that has {@code change} between the heads. */
@@ -87,21 +99,44 @@ final class RebaseFilter {
     if (!isText(oldOwn) || !isText(newOwn)) {
       return file;
     }
-    Set<LineEdit> rebaseEdits = new HashSet<>();
-    OffsetCursor oldOffsets = new OffsetCursor(oldOwn);
-    OffsetCursor newOffsets = new OffsetCursor(newOwn);
+    BitSet deletedLines = new BitSet();
+    BitSet addedLines = new BitSet();
+    LineCursor oldLines = new LineCursor(oldOwn);
+    LineCursor newLines = new LineCursor(newOwn);
     for (LineEdit edit : upstream.edits()) {
-      OptionalInt oldOffset = oldOffsets.findOffset(edit.oldStart(), edit.oldEnd());
-      OptionalInt newOffset = newOffsets.findOffset(edit.newStart(), edit.newEnd());
-      if (oldOffset.isPresent() && newOffset.isPresent()) {
-        rebaseEdits.add(shiftEdit(edit, oldOffset.getAsInt(), newOffset.getAsInt()));
-      }
+      oldLines.mapLines(edit.oldStart(), edit.oldEnd(), deletedLines);
+      newLines.mapLines(edit.newStart(), edit.newEnd(), addedLines);
     }
-    List<LineEdit> edits =
-        file.edits().stream()
-            .map(edit -> rebaseEdits.contains(edit) ? edit.markFromRebase() : edit)
-            .toList();
-    return new FileDiff(file.change(), file.content(), edits);
+    List<LineEdit> edits = new ArrayList<>();
+    file.edits().forEach(edit -> edits.addAll(splitEdit(edit, deletedLines, addedLines)));
+    return new FileDiff(file.change(), file.content(), List.copyOf(edits));
+  }
+
+  /** Splits {@code edit} into runs of the target's lines, which are set, and of the author's. */
+  private static List<LineEdit> splitEdit(LineEdit edit, BitSet deletedLines, BitSet addedLines) {
+    List<LineEdit> runs = new ArrayList<>();
+    int oldStart = edit.oldStart();
+    int newStart = edit.newStart();
+    for (boolean fromRebase = true;
+        oldStart < edit.oldEnd() || newStart < edit.newEnd();
+        fromRebase = !fromRebase) {
+      int oldEnd = findRunEnd(deletedLines, fromRebase, oldStart, edit.oldEnd());
+      int newEnd = findRunEnd(addedLines, fromRebase, newStart, edit.newEnd());
+      if (oldEnd > oldStart || newEnd > newStart) {
+        runs.add(new LineEdit(oldStart, oldEnd, newStart, newEnd, fromRebase));
+      }
+      oldStart = oldEnd;
+      newStart = newEnd;
+    }
+    return runs;
+  }
+
+  private static int findRunEnd(BitSet lines, boolean value, int start, int limit) {
+    int end = start;
+    while (end < limit && lines.get(end) == value) {
+      end++;
+    }
+    return end;
   }
 
   private static boolean containsChange(FileDiff marked, FileDiff upstream) {
@@ -109,8 +144,11 @@ final class RebaseFilter {
     FileChange expected = upstream.change();
     boolean hasContent =
         isText(upstream)
-            ? marked.edits().stream().filter(LineEdit::fromRebase).count()
-                == upstream.edits().size()
+            ? marked.edits().stream()
+                    .filter(LineEdit::fromRebase)
+                    .mapToInt(edit -> edit.addedCount() + edit.deletedCount())
+                    .sum()
+                == upstream.additions() + upstream.deletions()
             : change.newId().equals(expected.newId());
     return hasContent
         && (expected.oldMode().equals(expected.newMode())
@@ -147,15 +185,6 @@ final class RebaseFilter {
     return file == null || file.content() == Content.TEXT;
   }
 
-  private static LineEdit shiftEdit(LineEdit edit, int oldOffset, int newOffset) {
-    return new LineEdit(
-        edit.oldStart() + oldOffset,
-        edit.oldEnd() + oldOffset,
-        edit.newStart() + newOffset,
-        edit.newEnd() + newOffset,
-        false);
-  }
-
   private static Map<String, FileDiff> indexByPath(TreeDiff diff) {
     Map<String, FileDiff> files = new HashMap<>();
     diff.files().forEach(file -> files.put(file.path(), file));
@@ -163,23 +192,26 @@ final class RebaseFilter {
   }
 
   /** Maps ascending line ranges of a revision's base to its head. */
-  private static final class OffsetCursor {
+  private static final class LineCursor {
     private final List<LineEdit> edits;
     private int index;
     private int offset;
 
-    OffsetCursor(@Nullable FileDiff file) {
+    LineCursor(@Nullable FileDiff file) {
       edits = file == null ? List.of() : file.edits();
     }
 
-    /** Returns how far the lines {@code [start, end)} moved, or empty if an edit overlaps them. */
-    OptionalInt findOffset(int start, int end) {
-      while (index < edits.size() && edits.get(index).oldEnd() <= start) {
-        LineEdit edit = edits.get(index++);
-        offset = edit.newEnd() - edit.oldEnd();
+    /** Sets in {@code headLines} those of {@code [start, end)} that the revision keeps. */
+    void mapLines(int start, int end, BitSet headLines) {
+      for (int line = start; line < end; line++) {
+        while (index < edits.size() && edits.get(index).oldEnd() <= line) {
+          LineEdit edit = edits.get(index++);
+          offset = edit.newEnd() - edit.oldEnd();
+        }
+        if (index == edits.size() || line < edits.get(index).oldStart()) {
+          headLines.set(line + offset);
+        }
       }
-      boolean overlaps = index < edits.size() && edits.get(index).oldStart() < end;
-      return overlaps ? OptionalInt.empty() : OptionalInt.of(offset);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.legate.server.diff;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The files that differ between two commits, ordered by path.
@@ -15,18 +16,26 @@ public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
   }
 
   public int fileCount() {
-    return files.size() + omittedFileCount;
+    return (int) streamWithoutSupplements().count() + omittedFileCount;
   }
 
   public int additions() {
-    return files.stream().mapToInt(FileDiff::additions).sum();
+    return streamWithoutSupplements().mapToInt(FileDiff::additions).sum();
   }
 
   public int deletions() {
-    return files.stream().mapToInt(FileDiff::deletions).sum();
+    return streamWithoutSupplements().mapToInt(FileDiff::deletions).sum();
   }
 
   public Optional<FileDiff> findFile(String path) {
     return files.stream().filter(file -> file.path().equals(path)).findFirst();
+  }
+
+  public Optional<FileDiff> findSupplement(String path) {
+    return files.stream().filter(file -> file.isSupplement() && file.path().equals(path)).findAny();
+  }
+
+  private Stream<FileDiff> streamWithoutSupplements() {
+    return files.stream().filter(file -> !file.isSupplement());
   }
 }

@@ -52,8 +52,13 @@ record RenderContext(
   }
 
   ObjectNode renderFile(Revision revision, FileDiff file) throws IOException {
-    return new CommitJson(links.json(), links.project())
-        .renderFile(
-            services.diffs(), snapshot.reader(), ObjectId.fromString(revision.getHeadId()), file);
+    ObjectNode json =
+        new CommitJson(links.json(), links.project())
+            .renderFile(
+                services.diffs(),
+                snapshot.reader(),
+                ObjectId.fromString(revision.getHeadId()),
+                file);
+    return file.againstBase() ? json.put("against_base", true) : json;
   }
 }

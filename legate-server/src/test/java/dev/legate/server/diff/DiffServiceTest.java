@@ -1,8 +1,5 @@
 package dev.legate.server.diff;
 
-import dev.legate.testsupport.ExpectedFailure;
-import java.util.ArrayList;
-import java.util.BitSet;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +10,8 @@ import dev.legate.server.diff.DiffLine.Span;
 import dev.legate.server.diff.DiffLine.Terminator;
 import dev.legate.server.diff.FileDiff.Content;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -255,7 +254,6 @@ class DiffServiceTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-comparison-hides-removed-line.md", message = "-check")
   void separatesAuthoredEditFromAdjacentEditOfTheTarget() throws IOException {
     String upstream = "import sys\n" + TEXT;
     CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\nlog\n"));
@@ -303,7 +301,6 @@ class DiffServiceTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-comparison-hides-removed-line.md", message = "-check")
   void showsLineThatRevisionWithoutBaseRemoved() throws IOException {
     CommitRange first = createRange(Map.of("a", TEXT), Map.of("a", TEXT + "check\n"));
     CommitRange second = new CommitRange(null, repository.createCommit(Map.of("a", TEXT)));

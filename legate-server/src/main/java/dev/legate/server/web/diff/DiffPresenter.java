@@ -57,10 +57,11 @@ public final class DiffPresenter {
       boolean split = isSplit(request) && file.change().hasBothSides();
       boolean eager =
           rowCount < EAGER_ROW_COUNT && !source.overlay().viewedPaths().contains(file.path());
+      DiffSource fileSource = source.selectFile(file);
       FileView view =
           eager || file.path().equals(selectedPath)
-              ? loadFile(reader, source, file, split)
-              : new FileView(source, file, split, true, List.of(), FileAnnotations.NONE);
+              ? loadFile(reader, fileSource, file, split)
+              : new FileView(fileSource, file, split, true, List.of(), FileAnnotations.NONE);
       rowCount += view.blocks().stream().mapToInt(DiffPresenter::countWrappedRows).sum();
       rowCount += (int) (view.annotations().weight() / CHARACTERS_PER_ROW);
       views.add(view);
@@ -72,15 +73,19 @@ public final class DiffPresenter {
         buildTree(source, filesByPage, pageNumber));
   }
 
-  /** Responds with one file of {@code source}, or with the blocks that replace one of its gaps. */
-  public void renderFile(RequestContext request, ObjectReader reader, DiffSource source)
+  /**
+   * Responds with one file of {@code wholeSource}, or with the blocks that replace one of its gaps.
+   */
+  public void renderFile(RequestContext request, ObjectReader reader, DiffSource wholeSource)
       throws IOException {
     Form query = Form.fromQuery(request);
+    String path = query.get("path");
     FileDiff file =
-        source
-            .diff()
-            .findFile(query.get("path"))
-            .orElseThrow(() -> HttpError.notFound("This diff has no file " + query.get("path")));
+        (query.has(DiffSource.SUPPLEMENT_PARAMETER)
+                ? wholeSource.diff().findSupplement(path)
+                : wholeSource.diff().findFile(path))
+            .orElseThrow(() -> HttpError.notFound("This diff has no file " + path));
+    DiffSource source = wholeSource.selectFile(file);
     boolean split = isSplit(request) && file.change().hasBothSides();
     if (!query.has("gap_start") || file.content() != FileDiff.Content.TEXT) {
       pages.render(request, "diff/file", Map.of("file", loadFile(reader, source, file, split)));
@@ -176,7 +181,9 @@ public final class DiffPresenter {
     for (int number = 1; number <= filesByPage.size(); number++) {
       String url =
           number == currentPageNumber ? "" : Urls.addParameter(source.pageUrl(), "page", number);
-      filesByPage.get(number - 1).forEach(file -> tree.addFile(file, url));
+      filesByPage.get(number - 1).stream()
+          .filter(file -> !file.isSupplement())
+          .forEach(file -> tree.addFile(file, url));
     }
     return tree;
   }

@@ -27,7 +27,7 @@ public record FileView(
   }
 
   public String id() {
-    return computeId(diff.path());
+    return computeId(diff.path()) + (diff.isSupplement() ? "-base" : "");
   }
 
   public String fragmentUrl() {
@@ -57,6 +57,7 @@ public record FileView(
   }
 
   public String formatRegionId(boolean oldSide, int line) {
-    return new Position(oldSide, line).formatRegionId(diff.path());
+    return new Position(oldSide, line).formatRegionId(diff.path())
+        + (diff.isSupplement() ? "-base" : "");
   }
 }
