@@ -1,11 +1,15 @@
-# A refusal during an upload is lost
+# A refusal during an upload was lost
 
-**Open.** Found by an independent tester, a model.
+**Found by** an independent tester, a model.
 
-**Symptom.** Git prints `Broken pipe` and `Everything up-to-date` instead of the reason. A REST client with an oversized body sees
+**Symptom.** Git printed `Broken pipe` and `Everything up-to-date` instead of the reason. A REST client with an oversized body saw
 a reset.
 
-**Cause.** `Dispatcher` answers an error with the body unread, and the connection closes. `TransferLoad` still repeats such a
-request, which must go with the fix.
+**Cause.** `Dispatcher` answered with the body unread, and closing such a connection resets it.
 
-**Test.** `RawPushTest.refusalReachesAClientThatFirstSendsItsWholeBody` is expected to fail.
+**Fix.** `UnreadBodies` completes the response and then discards the rest of the body, for every route. `TransferLoad` no longer
+repeats a request whose refusal was lost.
+
+**Cost.** A refused upload keeps its connection for up to 60 s. Beyond 256 of them at a node, connections close as before.
+
+**Tests.** `RawPushTest.refusalReachesAClientThatFirstSendsItsWholeBody`, and `OverloadTest`.

@@ -1,7 +1,8 @@
-# Open: a revoked token reads the metrics of a node without a majority
+# A revoked token read the metrics of a node without a majority
 
 - **Found by:** The developers, which were models.
-- **Symptom:** Such a node accepts a token for `/metrics` however long ago it was revoked.
-- **Cause:** That route checks tokens against a copy of the catalog of any age.
-- **Fix:** Not attempted yet. Remove `Authenticator.authenticateHeaderInCopy`; `LegateNodeDown` then fires for such a node.
-- **Test:** `StaleCatalogTest.refusesMetricsAtNodeThatCannotLearnOfRevocations`, marked as expected to fail.
+- **Symptom:** Such a node accepted a token for `/metrics` however long ago it was revoked.
+- **Cause:** That route checked tokens against a copy of the catalog of any age.
+- **Fix:** It authenticates as every other route does.
+- **Cost:** A node without a majority serves no metrics, so `LegateNodeDown` fires for it.
+- **Test:** `StaleCatalogTest.refusesMetricsAtNodeThatCannotLearnOfRevocations`.

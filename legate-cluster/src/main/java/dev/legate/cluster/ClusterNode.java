@@ -246,6 +246,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public Duration getMaxCatalogStaleness() {
+    return context.config().maxCatalogStaleness();
+  }
+
+  @Override
   public ProjectView staleCatalog() {
     return catalog.getStale();
   }

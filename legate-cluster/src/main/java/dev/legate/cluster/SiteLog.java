@@ -6,6 +6,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.ProjectObjects;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,6 +77,9 @@ public interface SiteLog {
    * ClusterConfig#maxCatalogStaleness} old. Successive reads through it may see different commits.
    */
   ProjectView catalog();
+
+  /** Returns {@link ClusterConfig#maxCatalogStaleness}. */
+  Duration getMaxCatalogStaleness();
 
   /** Like {@link #catalog}, but of any age, so it needs no other node. */
   ProjectView staleCatalog();

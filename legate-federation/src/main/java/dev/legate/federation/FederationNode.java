@@ -36,6 +36,7 @@ import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
 import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
@@ -69,6 +70,7 @@ public final class FederationNode implements Federation, AutoCloseable {
       FederationConfig config,
       SiteCluster cluster,
       Scheduler nodeScheduler,
+      Admission admission,
       MeterRegistry meters,
       Clock clock) {
     this.cluster = cluster;
@@ -93,7 +95,8 @@ public final class FederationNode implements Federation, AutoCloseable {
             new CallOrdering(
                 cluster,
                 streams,
-                new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters)),
+                new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters),
+                admission),
             watcher);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     initializer = new ProjectInitializer(site, cluster, scheduler, calls);

@@ -12,6 +12,7 @@ import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.ReadKeys;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.storage.admission.Admission;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -24,8 +25,11 @@ public final class CallOrdering {
   private final SiteLog cluster;
   private final StreamScheduler streams;
   private final EarlyDelivery earlyDelivery;
+  private final Admission admission;
 
-  public CallOrdering(SiteLog cluster, StreamScheduler streams, EarlyDelivery earlyDelivery) {
+  public CallOrdering(
+      SiteLog cluster, StreamScheduler streams, EarlyDelivery earlyDelivery, Admission admission) {
+    this.admission = admission;
     this.cluster = cluster;
     this.streams = streams;
     this.earlyDelivery = earlyDelivery;
@@ -38,6 +42,15 @@ public final class CallOrdering {
     if (!earlyDelivery.hasBacklog(projectId, outbox)) {
       return Optional.empty();
     }
+    // The call may then wait for minutes, and must not hold the memory of this scan meanwhile.
+    return admission
+        .getCurrentTask()
+        .getWorkingSet()
+        .runTransientStep(() -> deliverDependencies(projectId, peer, request));
+  }
+
+  private Optional<EarlyDelivery.Result> deliverDependencies(
+      long projectId, String peer, CallRequest request) {
     return cluster.read(
         projectId,
         view ->

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Refusal.Code;
@@ -84,17 +82,6 @@ public final class Authenticator {
   /** Returns the principal of a credential whose possession the caller has verified. */
   public Optional<Principal> authenticateCredential(Credential credential) {
     return catalog.findInSite(view -> resolveCredential(view, credential));
-  }
-
-  /** Like {@link #authenticateHeader}, but misses the revocations that {@code copy} lacks. */
-  public Optional<Principal> authenticateHeaderInCopy(
-      @Nullable String authorization, ProjectView copy) {
-    return Optional.ofNullable(authorization)
-        .flatMap(Authenticator::extractToken)
-        .map(token ->
-            Credential.newBuilder().setTokenHash(Secrets.hashSecret(token.strip())).build())
-        .flatMap(credential -> resolveInCatalog(new CatalogView(copy), credential))
-        .filter(principal -> !LocalSuspensions.isSuspended(new SiteSettings(copy), principal.id()));
   }
 
   private Optional<Principal> resolveCredential(CatalogView view, Credential credential) {

@@ -31,7 +31,8 @@ public final class Authorizer {
     requireSiteReadable();
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
-            view.findProjectByAnyName(owner, name)
+            catalog
+                .findProject(view, owner, name)
                 .flatMap(project -> findAccess(view, principal, project));
     ProjectAccess access =
         catalog

@@ -3,9 +3,11 @@ package dev.legate.server.auth;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -22,6 +24,7 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.Project;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.site.LocalSite;
@@ -89,6 +92,17 @@ public final class Catalog {
         .or(() -> syncWithPrimary() ? query.apply(syncView()) : Optional.empty());
   }
 
+  /**
+   * Finds the project that a URL names. Another project may just have taken a former name, so only
+   * the site's copy resolves one.
+   */
+  public Optional<Project> findProject(CatalogView view, String owner, String name) {
+    return view.findProject(owner, name)
+        .or(() ->
+            view.findProjectByFormerName(owner, name)
+                .flatMap(_ -> syncView().findProjectByAnyName(owner, name)));
+  }
+
   /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */
   @CanIgnoreReturnValue
   public long execute(Actor actor, CatalogCommand.Builder command, String requestId) {
@@ -105,7 +119,9 @@ public final class Catalog {
     }
     long createdId = result.getId();
     // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
-    if (createdId == 0) {
+    if (command.getUpdateProject().hasName() || command.getUpdateProject().hasOwnerId()) {
+      expireOlderCopies();
+    } else if (createdId == 0) {
       syncAllNodes();
     }
     return createdId;
@@ -172,6 +188,19 @@ public final class Catalog {
     Parallel.runAll(cluster.listNodes(), node -> syncNode(node.name()));
   }
 
+  /**
+   * Returns once no node of this site can use a copy that lacks a write from before the call. A
+   * request that releases a project's name calls it, because another project can then take the
+   * name.
+   */
+  public void expireOlderCopies() {
+    cluster.syncCatalog();
+    Deadline expiry = Deadline.after(cluster.getMaxCatalogStaleness());
+    if (Parallel.mapAll(cluster.listNodes(), node -> syncNode(node.name())).contains(false)) {
+      Uninterruptibles.sleepUninterruptibly(expiry.getRemaining());
+    }
+  }
+
   private CatalogResult executeStep(Actor actor, CatalogCommand command, String requestId) {
     return requireAccepted(
             federation.execute(newCommand(actor, requestId).setCatalog(command).build()))
@@ -182,13 +211,17 @@ public final class Catalog {
     return Command.newBuilder().setProjectId(CATALOG_ID).setActor(actor).setRequestId(requestId);
   }
 
-  private void syncNode(String nodeName) {
+  /** Returns whether the node has confirmed. */
+  @CanIgnoreReturnValue
+  private boolean syncNode(String nodeName) {
     try {
       cluster
           .getChannel(nodeName, "catalog")
           .call(SYNC_NODE, Empty.getDefaultInstance(), NODE_SYNC_TIMEOUT);
+      return true;
     } catch (RpcException | RefusedException e) {
       logger.debug("Catalog synchronization failed: node={}", nodeName, e);
+      return false;
     }
   }
 

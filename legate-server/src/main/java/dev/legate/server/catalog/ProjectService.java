@@ -134,7 +134,10 @@ public final class ProjectService {
   /** Returns the project, which stays {@code DELETING} until every site has stopped writing. */
   @CanIgnoreReturnValue
   public Project deleteProject(ProjectAccess access, String requestId) {
-    return closer.awaitClosed(setLifecycle(access, Project.Lifecycle.DELETING, requestId));
+    Project project =
+        closer.awaitClosed(setLifecycle(access, Project.Lifecycle.DELETING, requestId));
+    catalog.expireOlderCopies();
+    return project;
   }
 
   public Stream<Project> streamDeletedProjects(Principal caller) {

@@ -44,6 +44,7 @@ final class Dispatcher {
   private final NodeProxy proxy;
   private final Admission admission;
   private final MeterRegistry meters;
+  private final UnreadBodies unreadBodies = new UnreadBodies();
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
 
   Dispatcher(
@@ -68,6 +69,8 @@ final class Dispatcher {
     RequestContext request = new RequestContext(http, origin);
     http.header("X-Request-Id", origin.traceId()).header("X-Content-Type-Options", "nosniff");
     MDC.put("request", origin.traceId());
+    // ProxyHttpStream discards the body of a proxied request itself.
+    boolean discardsBody = !origin.proxied();
     try {
       if (!route.isWrite() && GoImports.respondIfRequested(request)) {
         return;
@@ -83,10 +86,14 @@ final class Dispatcher {
         // A TCP load balancer can send only a new connection to a healthy node.
         http.header("Connection", "close");
       }
+      discardsBody &= error.status() != CLIENT_CLOSED_REQUEST && !http.res().isCommitted();
       respondWithError(route, request, error);
     } finally {
       recordCompletion(route, request, System.nanoTime() - startNanos);
       MDC.remove("request");
+    }
+    if (discardsBody) {
+      unreadBodies.respondAndDiscard(http);
     }
   }
 

@@ -101,7 +101,8 @@ public final class LfsTickets {
   private boolean isForRequestedProject(LfsTicket ticket, RequestContext request) {
     return catalog
         .findInSite(view ->
-            view.findProjectByAnyName(request.pathParam("owner"), request.pathParam("repo"))
+            catalog
+                .findProject(view, request.pathParam("owner"), request.pathParam("repo"))
                 .filter(project -> project.getId() == ticket.getProjectId()))
         .isPresent();
   }

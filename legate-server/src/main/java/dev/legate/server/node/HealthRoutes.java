@@ -1,10 +1,7 @@
 package dev.legate.server.node;
 
-import dev.legate.cluster.SiteLog;
-import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.AccessRule;
-import dev.legate.server.http.CredentialScheme;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -15,20 +12,10 @@ final class HealthRoutes {
   static final String LIVENESS_PATH = "/healthz";
   static final String READINESS_PATH = "/readyz";
 
-  private final CredentialScheme staleTokens;
   private final BooleanSupplier readiness;
   private final PrometheusMeterRegistry meters;
 
-  HealthRoutes(
-      BooleanSupplier readiness,
-      SiteLog cluster,
-      Authenticator authenticator,
-      PrometheusMeterRegistry meters) {
-    // Operators need metrics most when the node cannot confirm that its catalog is current.
-    this.staleTokens =
-        request ->
-            authenticator.authenticateHeaderInCopy(
-                request.http().header("Authorization"), cluster.staleCatalog());
+  HealthRoutes(BooleanSupplier readiness, PrometheusMeterRegistry meters) {
     this.readiness = readiness;
     this.meters = meters;
   }
@@ -36,9 +23,7 @@ final class HealthRoutes {
   void register(Routes routes) {
     routes.get(LIVENESS_PATH, AccessRule.PUBLIC, request -> request.http().result("ok\n"));
     routes.get(READINESS_PATH, AccessRule.PUBLIC, this::reportReadiness);
-    routes
-        .withCredentialScheme(staleTokens)
-        .get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);
+    routes.get("/metrics", AccessRule.AUTHENTICATED, this::scrapeMetrics);
   }
 
   private void reportReadiness(RequestContext request) {

@@ -113,7 +113,8 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(
             ClusterNode.open(config.toNodeSettings(), config.cluster(), store, scheduler, meters));
     FederationNode federation =
-        closeOnStop(new FederationNode(config.federation(), cluster, scheduler, meters, clock));
+        closeOnStop(
+            new FederationNode(config.federation(), cluster, scheduler, admission, meters, clock));
 
     CatalogModule catalog =
         closeOnStop(
@@ -183,7 +184,7 @@ public final class LegateNode implements AutoCloseable {
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
     BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
-    new HealthRoutes(readiness, cluster, catalog.authenticator(), meters).register(routes);
+    new HealthRoutes(readiness, meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);

@@ -83,17 +83,13 @@ final class GitSessions {
     ProjectAccess access = authorize(session);
     ProjectHolders.Forwarder forwarder =
         node -> {
-          try (Task task = startTask(access)) {
+          try (Task task = admission.startRelay(access.principal().login(), TRANSPORT_BYTES)) {
             return tryRelay(node, session, input, task.watchOutput(output));
           }
         };
     if (!ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, forwarder)) {
       serveLocally(access, session, input, output);
     }
-  }
-
-  private Task startTask(ProjectAccess access) {
-    return admission.startRequest(access.principal().login(), TRANSPORT_BYTES);
   }
 
   private ProjectAccess authorize(GitSession session) {
@@ -109,7 +105,7 @@ final class GitSessions {
   private void serveLocally(
       ProjectAccess access, GitSession session, InputStream clientInput, OutputStream clientOutput)
       throws IOException {
-    try (Task task = startTask(access)) {
+    try (Task task = admission.startRequest(access.principal().login(), TRANSPORT_BYTES)) {
       task.getWorkingSet().assumeStreaming();
       InputStream input =
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));

@@ -96,6 +96,14 @@ public final class Admission {
     }
   }
 
+  /**
+   * Like {@link #startRequest}, for a request that another node serves. It waits for the user's
+   * share at that node, so it must not fill the share that requests from that node wait for here.
+   */
+  public Task startRelay(String user, long transportBytes) {
+    return startRequest(user + " through other nodes", transportBytes);
+  }
+
   /** Creates a kind of background work that keeps at most {@code maxProcessors} busy on average. */
   public Job newJob(String name, double maxProcessors) {
     var owner =

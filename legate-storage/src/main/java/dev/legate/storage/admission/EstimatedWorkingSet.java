@@ -1,5 +1,7 @@
 package dev.legate.storage.admission;
 
+import java.util.function.Supplier;
+
 /** A {@link WorkingSet} that reserves a multiple of the bytes read. */
 final class EstimatedWorkingSet implements WorkingSet {
   /** Content is held as bytes, as UTF-16, in parsed form and as output, each with a copy. */
@@ -75,6 +77,19 @@ final class EstimatedWorkingSet implements WorkingSet {
   @Override
   public void assumeStreaming() {
     streaming = true;
+  }
+
+  @Override
+  public <T> T runTransientStep(Supplier<T> step) {
+    long earlierRowBytes = rowBytes;
+    long earlierObjectBytes = objectBytes;
+    long earlierCommitCount = commitCount;
+    T result = step.get();
+    rowBytes = earlierRowBytes;
+    objectBytes = earlierObjectBytes;
+    commitCount = earlierCommitCount;
+    reserveEstimate();
+    return result;
   }
 
   @Override

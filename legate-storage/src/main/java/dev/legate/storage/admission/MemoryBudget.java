@@ -85,6 +85,11 @@ final class MemoryBudget {
     return (long) (owner.memoryShare * (capacityBytes - otherBytes));
   }
 
+  /** Returns whether {@code owner} could hold {@code byteCount} if it held nothing else. */
+  boolean fitsAlone(Owner owner, long byteCount) {
+    return fitsShare(owner, byteCount - owner.grantedBytes.get(), 1);
+  }
+
   private boolean tryAdd(Owner owner, long byteCount, double fraction) {
     if (!fitsShare(owner, byteCount, fraction)) {
       return false;

@@ -127,10 +127,15 @@ final class MemoryQueue {
     }
   }
 
-  /** An idle session is small, and must survive a flood of requests from a heavier user. */
-  private static boolean isObstacle(MemoryAccount account, Waiter waiter) {
-    return account.isLargeWith(0)
-        || account.owner.grantedBytes.get() >= waiter.getOwner().grantedBytes.get();
+  /**
+   * A lighter user's task is in the way only if it is large, and the waiter would not fit even
+   * after its own user's other tasks have ended.
+   */
+  private boolean isObstacle(MemoryAccount account, Waiter waiter) {
+    Owner owner = waiter.getOwner();
+    return account.owner.grantedBytes.get() >= owner.grantedBytes.get()
+        || (account.isLargeWith(0)
+            && !budget.fitsAlone(owner, waiter.account().getGrantedBytes() + waiter.byteCount()));
   }
 
   /**

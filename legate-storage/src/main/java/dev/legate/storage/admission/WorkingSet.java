@@ -1,5 +1,7 @@
 package dev.legate.storage.admission;
 
+import java.util.function.Supplier;
+
 /**
  * Reserves for what a task derives from stored data, so that no handler can omit to. Storage
  * reports each row and each Git object before it is decoded.
@@ -29,6 +31,11 @@ public interface WorkingSet {
 
   /** Declares that the task holds a few objects at a time, so that only the largest one counts. */
   default void assumeStreaming() {}
+
+  /** Runs {@code step}, whose result retains next to nothing of what it reads. */
+  default <T> T runTransientStep(Supplier<T> step) {
+    return step.get();
+  }
 
   /** Declares that the task holds nothing more of what it has read. */
   default void clear() {}

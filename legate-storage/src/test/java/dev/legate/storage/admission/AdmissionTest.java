@@ -1,13 +1,13 @@
 package dev.legate.storage.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.storage.io.BlockInputStream;
-import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -233,7 +233,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-progressing-clone-evicted.md", message = "the other user's clone")
   void keepsAnotherUsersCloneWhileAUserWaitsOnlyForTheirOwnShare() throws Exception {
     createAdmission(1000, Duration.ofSeconds(3));
     var started = new CountDownLatch(1);
@@ -251,6 +250,23 @@ class AdmissionTest {
     }
 
     assertThat(clone).as("the other user's clone").isNotDone();
+  }
+
+  @Test
+  void servesAUserWhoseRelaysHoldAllThatTheyMay() {
+    createAdmission(1000, Duration.ZERO);
+    List<Task> relays = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                relays.add(admission.startRelay("ci", 2 * MEBIBYTE));
+              }
+            })
+        .hasMessageContaining("no memory");
+
+    assertThatCode(() -> admission.startRequest("ci", 2 * MEBIBYTE).close())
+        .doesNotThrowAnyException();
+    relays.reversed().forEach(Task::close);
   }
 
   /** Returns how many of the tasks got all of their memory. */

@@ -9,14 +9,12 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StaleCatalogTest {
   @Test
-  @ExpectedFailure(journal = "bug-revoked-token-reads-metrics.md", message = "expected: 503")
   void refusesMetricsAtNodeThatCannotLearnOfRevocations() {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").partitionable().start()) {
       TestNode node = cluster.primary().node(2);
@@ -33,9 +31,6 @@ class StaleCatalogTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-push-after-rename-reaches-old-project.md",
-      message = "not to be equal")
   void resolvesNoReusedNameToItsFormerProject() {
     try (TestCluster cluster =
         TestCluster.builder()

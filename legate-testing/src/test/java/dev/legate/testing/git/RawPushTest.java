@@ -14,7 +14,6 @@ import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -122,7 +121,6 @@ class RawPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-refusal-lost-during-upload.md", message = "Broken pipe|reset")
   void refusalReachesAClientThatFirstSendsItsWholeBody() throws IOException {
     URI url = cluster.replica().node(0).url();
     byte[] block = new byte[1 << 20];

@@ -58,14 +58,11 @@ class NodeAccessTest {
   }
 
   @Test
-  void servesMetricsToAdministratorsWithoutAMajority() {
+  void servesMetricsOnlyToAdministrators() {
     TestUser user = cluster.createUser("asha");
     TestNode node = cluster.replica().node(0);
-    cluster.process(cluster.replica().node(1)).pause();
-    cluster.process(cluster.replica().node(2)).pause();
-    await().atMost(TestCluster.TIMEOUT).until(() -> !node.isReady());
 
-    assertThat(cluster.sumMetric(node, "legate_cluster_shards_held")).isPositive();
+assertThat(cluster.sumMetric(node, "legate_cluster_shards_held")).isPositive();
     assertThat(node.api(user).send("GET", "/metrics", null).status()).isEqualTo(403);
     assertThat(node.anonymousApi().send("GET", "/metrics", null).status()).isEqualTo(401);
   }

@@ -5,7 +5,6 @@ import static dev.legate.testing.overload.LoadClient.runConcurrently;
 import static dev.legate.testing.overload.RawConnections.encodePacket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.hash.Hashing;
@@ -15,17 +14,12 @@ import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.SyntheticCommit;
-import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.overload.LoadClient.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -143,17 +137,11 @@ public record TransferLoad(TestNode node, TestUser user, TestProject project) {
   private void callGitService(String service, byte[] body, String expectedRegex) {
     String path = "/%s.git/%s".formatted(project.fullName(), service);
     try (var client = new LoadClient(node, user)) {
-      Supplier<Reply> request =
-          () -> client.sendBytes("POST", path, "application/x-" + service + "-request", body);
-      Predicate<Reply> isExpected =
-          reply -> Pattern.compile(expectedRegex).matcher(reply.prefix()).find();
-      List<Reply> replies = runClients(request);
-      assertThat(replies).noneMatch(reply -> reply.status() == 500);
-      if (replies.stream().noneMatch(isExpected)) {
-        // The JDK's client can lose a refusal that arrives while it is still sending the body.
-        assertThat(replies).anyMatch(reply -> reply.status() == 499);
-        await().atMost(TestCluster.TIMEOUT).until(request::get, isExpected);
-      }
+      assertThat(
+              runClients(() ->
+                  client.sendBytes("POST", path, "application/x-" + service + "-request", body)))
+          .noneMatch(reply -> reply.status() == 500)
+          .anyMatch(reply -> Pattern.compile(expectedRegex).matcher(reply.prefix()).find());
     }
   }
 }
