@@ -9,23 +9,18 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 - [Open: import refuses an export with a review number of 10,000,000 or more](bug-import-refuses-high-review-number.md)
 - [Open: a patch series gives other content than the review's head](bug-patch-omits-merges.md)
-- [One user's burst disconnects other users' clones](bug-progressing-clone-evicted.md)
 - [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
 - [Purged bytes stay on the disks after the purge reports `removed`](bug-purged-bytes-stay-on-disk.md)
-- [Open: a push after a rename reaches the renamed project](bug-push-after-rename-reaches-old-project.md)
 - [A copy of a push applied twice, and two equal deletions were both acknowledged](bug-push-copies.md)
-- [A refusal during an upload is lost](bug-refusal-lost-during-upload.md)
 - [Open: a release that was published in a cut is hidden afterwards](bug-release-hidden-after-cut.md)
 - [Four pushes that were run again in order never succeeded](bug-reruns-never-succeed.md)
-- [Open: a revoked token reads the metrics of a node without a majority](bug-revoked-token-reads-metrics.md)
 - [`site verify` exits with 0 without comparing a project in transit](bug-verify-skips-projects-in-transit.md)
 
 ### Without a test
 
 - The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
 - [A revoked token's merge when ready](bug-revoked-token-merges-when-ready.md),
-  [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [memory in a drain](bug-forwards-in-drain-hold-memory.md),
-  [relayed SSH sessions](bug-ssh-relay-deadlock.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
+  [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - [Merge when ready on a replaced approval](bug-merge-on-replaced-queued-approval.md).
 - A comment on a revision that only a retired site had makes the review's comments answer 404 and fails the export. After the next push
   it names that other commit (`ReviewRescue`).
@@ -66,7 +61,7 @@ These commits are in the history, but their changes are not applied, because the
   in alternating runs: a push's median was 43.0 and 41.2 ms, against 39.3 and 40.7 ms on `9f4fdfa5`. The first run of each exceeded the
   70 s timeout of the measurement.
 - Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
-  accepts [a rerun that fails once](bug-reruns-never-succeed.md). `OverloadTest` still repeats a request whose refusal was lost.
+  accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - `RequestTableTest.delayedCopyHasNoEffectAfterAnyNumberOfRefusals` was weakened. The history checker accepts an acknowledged copy after
   its branch's deletion. The cluster test of a refused atomic push has no cut.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a

@@ -62,7 +62,7 @@ class NodeAccessTest {
     TestUser user = cluster.createUser("asha");
     TestNode node = cluster.replica().node(0);
 
-assertThat(cluster.sumMetric(node, "legate_cluster_shards_held")).isPositive();
+    assertThat(cluster.sumMetric(node, "legate_cluster_shards_held")).isPositive();
     assertThat(node.api(user).send("GET", "/metrics", null).status()).isEqualTo(403);
     assertThat(node.anonymousApi().send("GET", "/metrics", null).status()).isEqualTo(401);
   }
