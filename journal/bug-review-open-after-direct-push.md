@@ -6,6 +6,6 @@
 
 **Cause:** A push updates only the reviews of which the branch is the source.
 
-**Fix:** None was attempted, for lack of time.
+**Fix:** Not attempted yet.
 
-**Test:** `reviewIsMergedWhenItsCommitsArePushedToTheTarget` in `MergeRuleEnforcementTest`, expected to fail.
+**Test:** `ReviewTargetTest`, expected to fail.

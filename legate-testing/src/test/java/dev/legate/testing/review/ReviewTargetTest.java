@@ -1,0 +1,143 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static dev.legate.testing.review.ReviewFixture.listValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A review follows what happens to its target, at either site. */
+class ReviewTargetTest {
+  private final ReviewFixture fixture;
+  private final TestSite replica;
+  private final StockGit git;
+  private final RestClient api;
+
+  ReviewTargetTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    replica = fixture.replica;
+    git = fixture.git;
+    api = replica.api(fixture.asha);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "second.txt")
+  void stackOfKeptBranchesMergesIntoMain() {
+    int first = fixture.openReview(replica, "first", "a.txt", "a\n");
+    int second = openChildReview(replica, "second", "bangalore/first");
+    int third = openChildReview(replica, "third", "bangalore/second");
+    fixture.approveReview(replica, fixture.ben, first);
+
+    for (int number : List.of(first, second, third)) {
+      fixture.tryMerge(replica, number, Map.of()).requireSuccess();
+    }
+
+    assertThat(fixture.fetchAndRun("ls-tree", "--name-only", "origin/main"))
+        .contains("a.txt", "second.txt", "third.txt");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "bangalore/parent")
+  void targetChosenAfterItsMergeStaysUntilItIsDeleted() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture.tryMerge(replica, parent, Map.of()).requireSuccess();
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    assertThat(fixture.getReview(child, "").required("blockers")).isEmpty();
+
+    fixture.push(replica, ":bangalore/parent");
+
+    awaitField(child, "target", "main");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "frankfurt/parent")
+  void followsAMergeAndARenameThatHappenedInACut() {
+    int parent = fixture.openReview(fixture.primary, "parent", "a.txt", "a\n");
+    fixture.push(
+        fixture.primary, "HEAD:refs/heads/frankfurt/base", "main:refs/heads/frankfurt/next");
+    fixture
+        .primary
+        .api(fixture.asha)
+        .send("PATCH", fixture.formatPullPath(parent, ""), Map.of("base", "frankfurt/next"))
+        .requireSuccess();
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    int stacked = openChildReview(replica, "stacked", "frankfurt/parent");
+    int orphan = openChildReview(replica, "orphan", "frankfurt/base");
+    fixture.tryMerge(fixture.primary, parent, Map.of("delete_branch", true)).requireSuccess();
+    tryRename(fixture.primary, "base", "temporary").requireSuccess();
+    tryRename(fixture.primary, "temporary", "renamed").requireSuccess();
+    fixture.cluster.healLink();
+
+    awaitField(stacked, "target", "frankfurt/next");
+    awaitField(orphan, "target", "frankfurt/renamed");
+    assertThat(fixture.getReview(orphan, "").at("/votes/0/validity").asText()).isEqualTo("current");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-targets-its-source.md", message = "but was: 201")
+  void renameCannotMakeAReviewTargetItsSource() {
+    fixture.push(replica, "main:refs/heads/bangalore/parent");
+    int number = openChildReview(replica, "child", "bangalore/parent");
+    fixture.push(replica, ":bangalore/parent");
+
+    assertRefused(tryRename(replica, "child", "parent"), 422, "retarget or close");
+    assertThat(fixture.getReview(number, "").path("target").asText()).isEqualTo("bangalore/parent");
+    tryRename(replica, "child", "other").requireSuccess();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: .open")
+  void reviewIsMergedWhenItsCommitsArePushedToTheTarget() {
+    int lower = fixture.openReview(replica, "lower", "a.txt", "a\n");
+    String pushedId = git.commitFile("b.txt", "b\n", "Add b");
+    int upper = openChildReview(replica, "upper", "main");
+    fixture.push(replica, "HEAD^:main");
+
+    awaitField(lower, "state", "merged");
+    assertThat(api.get(fixture.formatPullPath(lower, "")).path("merge_commit_sha").asText())
+        .isEqualTo(pushedId);
+    assertThat(listValues(api.get(fixture.formatPullPath(lower, "/files")), "/filename"))
+        .containsExactly("a.txt");
+    assertThat(fixture.getReview(upper, "").path("state").asText()).isEqualTo("open");
+  }
+
+  /** Opens an approved review of one more commit on top of HEAD. */
+  private int openChildReview(TestSite site, String name, String target) {
+    git.run("switch", "--create", site.name() + "/" + name);
+    git.commitFile(name + ".txt", "text\n", "Add " + name);
+    int number =
+        fixture
+            .push(site, "-o", "review.create", "-o", "review.target=" + target, "HEAD")
+            .getFirst();
+    fixture.approveReview(site, fixture.ben, number);
+    return number;
+  }
+
+  private RestResponse tryRename(TestSite site, String oldName, String newName) {
+    return site.api(fixture.asha)
+        .send(
+            "POST",
+            fixture.project.apiPath("/branches/%s/%s/rename".formatted(site.name(), oldName)),
+            Map.of("new_name", site.name() + "/" + newName));
+  }
+
+  private void awaitField(int number, String field, String expected) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(fixture.getReview(number, "").path(field).asText()).isEqualTo(expected));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.legate.testing.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An upload of a stack keeps what colleagues uploaded since it was fetched. */
+class StackUploadTest {
+  private final ReviewFixture fixture;
+  private final TestSite replica;
+  private final StockGit git;
+  private final RestClient api;
+
+  StackUploadTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    replica = fixture.replica;
+    git = fixture.git;
+    api = replica.api(fixture.asha);
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-rebase-undoes-newer-revision.md",
+      message = "updated to revision 3")
+  void rebasedStackKeepsAColleaguesNewerRevision() {
+    int number = uploadTwoRevisionsAsBen();
+    git.run("rebase", "main", "work");
+
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("would replace revision 2");
+    assertThat(fixture.tryPush(replica, "HEAD^:refs/for/main").stderr())
+        .contains("would replace revision 2");
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(2);
+
+    git.run("rebase", "--onto", "fix", "HEAD^");
+    git.run("rebase", "main");
+    assertThat(fixture.push(replica, "HEAD:refs/for/main%wip")).hasSize(2);
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(3);
+    assertThat(fixture.getReview(number, "").required("draft").asBoolean()).isFalse();
+
+    // A plain rebase by a colleague does not restrict the author.
+    git.run("switch", "--create", "again", "main");
+    git.commitFile("a.txt", "improved\n", "Add a\n\nChange-Id: Ia");
+    git.commitFile("d.txt", "d\n", "Add d\n\nChange-Id: Id");
+    pushAsBen();
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-rebase-undoes-newer-revision.md",
+      message = "updated to revision 3")
+  void editedCommitReplacesAColleaguesRevisionOnlyAsTheTip() {
+    int number = uploadTwoRevisionsAsBen();
+    git.run("switch", "--create", "edited", "main");
+    git.commitFile("a.txt", "bug\nresolved\n", "Add a\n\nChange-Id: Ia");
+    git.run("cherry-pick", "work");
+
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("would replace revision 2");
+    assertThat(fixture.push(replica, "HEAD^:refs/for/main")).containsExactly(number);
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+  }
+
+  /** Leaves the branch "work" on revision 1 and "fix" at revision 2, both behind main. */
+  private int uploadTwoRevisionsAsBen() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "bug\n", "Add a\n\nChange-Id: Ia");
+    pushAsBen();
+    git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
+    git.run("switch", "--create", "fix", "main");
+    git.commitFile("a.txt", "fixed\n", "Add a\n\nChange-Id: Ia");
+    pushAsBen();
+    fixture.advanceMain("c.txt", "c\n");
+    return api.get(fixture.project.apiPath("/pulls")).at("/0/number").asInt();
+  }
+
+  private void pushAsBen() {
+    git.run("push", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:refs/for/main");
+  }
+}
