@@ -1,5 +1,11 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.ReviewCommand;
+import java.util.function.Consumer;
+import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -69,6 +75,68 @@ class MissedStatusesTest extends TwoSiteFixture {
     exchangeRecords();
 
     assertThat(listFlags(frankfurt, number)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
+  void flagsMergeThatArrivesDuringRecovery() {
+    int number = mergeWithoutFailure();
+
+    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
+      delivery.getApplyRecordBuilder().setRecovering(true);
+      bangalore.accept(delivery);
+    }
+    bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
+    bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
+
+    assertThat(listFlags(bangalore, number)).containsExactly("ci");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
+  void keepsAndFlagsFailureOfRetiredSite() {
+    int number = mergeWithoutFailure();
+    frankfurt.accept(Command.newBuilder().setRetireSite(bangalore.name));
+
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(listFlags(frankfurt, number)).containsExactly("ci");
+    assertThat(new ReviewView(frankfurt.view()).listLatestStatuses(TestSite.formatId(2)))
+        .map(CommitStatus::getState)
+        .containsExactly(CommitStatus.State.FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
+  void flagsFailureOfQueuedCommit() {
+    int number = openPassingReview();
+    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").addRequiredStatuses("ci").setMergeQueue(true)));
+    executeAtPrimary(number, command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance()));
+    ReviewView reviews = new ReviewView(frankfurt.view());
+    WriteStamp request = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
+    executeAtPrimary(number, command -> command.setEnqueue(request));
+    MergeQueueEntry entry = new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();
+    MergeQueueEntry.Builder built = entry.toBuilder().setBaseId(frankfurt.view().refs().getObjectId("refs/heads/main")).setCommitId(TestSite.formatId(3));
+    executeAtPrimary(number, command -> command.getReplaceQueueEntryBuilder().setExpected(entry).setNext(built));
+    frankfurt.accept(ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.SUCCESS));
+    exchangeRecords();
+    bangalore.accept(ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.FAILURE));
+
+    frankfurt.accept(ReviewCommands.buildMerge(frankfurt, number, merge -> merge.setAutoMergeSite(frankfurt.name).setNewTargetId(built.getCommitId())));
+    exchangeRecords();
+
+    assertThat(listFlags(frankfurt, number)).containsExactly("ci");
+  }
+
+  private void executeAtPrimary(int number, Consumer<ReviewCommand.Builder> setKind) {
+    frankfurt.accept(ReviewCommands.buildCommand(ReviewCommands.ASHA, number, setKind));
+  }
+
+  private int mergeWithoutFailure() {
+    int number = openPassingReview();
+    reportStatus(bangalore, "ci", CommitStatus.State.FAILURE);
+    frankfurt.accept(ReviewCommands.buildMerge(frankfurt, number, _ -> {}));
+    return number;
   }
 
   private int openPassingReview() {

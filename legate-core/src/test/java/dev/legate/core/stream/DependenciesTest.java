@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -27,6 +28,19 @@ class DependenciesTest extends TwoSiteFixture {
 
     assertThat(selectForSubject(bangalore, frankfurt, "refs/heads/bangalore/a"))
         .containsExactly(first, second);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-merge-overtakes-thread.md", message = "could not find")
+  void mergeDependsOnThreadsIfTheyMustBeResolved() {
+    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").setRequireResolvedThreads(true)));
+    int number = frankfurt.openReview();
+    frankfurt.deliverTo(bangalore);
+    Command.Builder comment = Command.newBuilder();
+    comment.getReviewBuilder().setNumber(number).getPublishBuilder().addCommentsBuilder().setBody("Why?").getAnchorBuilder().setPath("a.txt");
+    long sequence = bangalore.accept(comment).getSequence();
+
+    assertThat(selectForSubject(bangalore, frankfurt, Scopes.ofReview(number))).contains(sequence);
   }
 
   @Test

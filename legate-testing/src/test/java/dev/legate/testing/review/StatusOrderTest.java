@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,21 +33,37 @@ class StatusOrderTest {
   @ValueSource(strings = {"frankfurt", "bangalore"})
   void mergeReceivesFailureFromBehindBacklog(String owner) {
     int number = openPassingReview(cluster.site(owner));
-    cluster.cutLinkAndAwaitDetection();
-    new TrackedBranch(fixture.asha, fixture.project, "bangalore/large")
-        .tryPush(fixture.replica, 12 << 20)
-        .requireAcknowledged();
+    createBacklog();
     reportStatus("failure");
-    cluster.setBandwidth(4_000_000);
-    cluster.healLink();
-
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .until(() ->
-            fixture.primary.nodes().stream()
-                .allMatch(node -> cluster.sumMetric(node, "legate_link_connected") == 1));
+    startSlowDrain();
 
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "ci reports failure");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-merge-during-cut.md", message = "expected: 503")
+  void mergeDuringCutWaitsForFailureAtReplica() {
+    int number = openPassingReview(fixture.primary);
+    cluster.cutLinkAndAwaitDetection();
+    reportStatus("failure");
+
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 503, "bangalore, which is disconnected");
+    fixture.primary.api(fixture.ben).put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "ci reports failure");
+    reportStatus("success");
+    fixture.awaitText(number, "state", "merged");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-merge-during-cut.md", message = "expected: 503")
+  void mergeIsRefusedBeforeCutIsDetected() {
+    int number = openPassingReview(fixture.primary);
+    cluster.cutLink();
+
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 503, "bangalore");
   }
 
   @Test
@@ -72,6 +89,48 @@ class StatusOrderTest {
                 .get("/" + fixture.project.fullName() + "/pull/" + number)
                 .body())
         .contains("the merge missed a failure at bangalore");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-status-overtakes-commit.md", message = "the run precedes its commit")
+  void statusNeverPrecedesItsCommit() {
+    String knownId = fixture.git.resolveRevision("HEAD");
+    createBacklog();
+    String pendingId = fixture.git.commitFile("a.txt", "a\n", "Add a file");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/small");
+    startSlowDrain();
+
+    String pendingRunPath = createCheckRun(pendingId);
+    String laterRunPath = createCheckRun(knownId);
+
+    RestClient api = fixture.primary.api(fixture.asha);
+    await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable(laterRunPath));
+    assertThat(api.isAvailable(pendingRunPath) && !api.isAvailable(fixture.project.apiPath("/commits/" + pendingId)))
+        .as("the run precedes its commit")
+        .isFalse();
+  }
+
+  private String createCheckRun(String commitId) {
+    String path = fixture.project.apiPath("/check-runs");
+    JsonNode run = fixture.replica.api(fixture.chen).post(path, Map.of("name", "ci", "head_sha", commitId));
+    return path + "/" + run.path("id").asLong();
+  }
+
+  private void createBacklog() {
+    cluster.cutLinkAndAwaitDetection();
+    new TrackedBranch(fixture.asha, fixture.project, "bangalore/large")
+        .tryPush(fixture.replica, 12 << 20)
+        .requireAcknowledged();
+  }
+
+  private void startSlowDrain() {
+    cluster.setBandwidth(4_000_000);
+    cluster.healLink();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            fixture.primary.nodes().stream()
+                .allMatch(node -> cluster.sumMetric(node, "legate_link_connected") == 1));
   }
 
   private int openPassingReview(TestSite owner) {
