@@ -24,6 +24,7 @@
     @if(editable)
       <button class="link-button" name="add_reviewers" value="${login}">Ask again</button>
       @if(page.access().has(Permission.ADMIN))
+        <input type="hidden" name="vote_of_${reviewer.getId()}" value="${counted.vote().getSummaryId()}">
         <button class="link-button" name="dismiss_voter" value="${reviewer.getId()}" data-confirm="Dismiss the vote of ${login}?">Dismiss vote</button>
       @endif
     @endif

@@ -73,10 +73,12 @@
     </article>
   @endfor
   @if(thread.id() != 0)
+    !{int commentCount = context.reviews().countThreadComments(context.number(), thread.id());}
     <div class="card-footer row">
       <details class="disclosure">
         <summary class="button small">Reply</summary>
         @template.ui.form(page = page, action = url, content = @`
+          <input type="hidden" name="seen_comment_count" value="${commentCount}">
           @template.ui.editor(page = page, label = "Write a reply", buttons = @`
             @if(!thread.resolved())
               <label class="choice"><input type="checkbox" name="resolved" value="true">Resolve the thread</label>
@@ -87,6 +89,7 @@
         `)
       </details>
       @template.ui.form(page = page, action = url + "/resolve", content = @`
+        <input type="hidden" name="seen_comment_count" value="${commentCount}">
         <button class="button small" name="resolved" value="${String.valueOf(!thread.resolved())}">${thread.resolved() ? "Unresolve" : "Resolve"}</button>
       `)
       @if(withExcerpt)

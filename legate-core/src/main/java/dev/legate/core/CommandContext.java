@@ -77,6 +77,10 @@ public final class CommandContext {
     return changes.view();
   }
 
+  MutableTables tables() {
+    return changes.tables();
+  }
+
   public Command command() {
     return command;
   }

@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
@@ -83,8 +84,11 @@ final class CommandHandlers {
       case SKIP_NUMBERS_THROUGH ->
           ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
       case RETIRE_SITE -> Retirement.retire(context, command.getRetireSite());
-      // A close request that arrived while the site was recovering is still unanswered.
-      case ADOPT_INCARNATION -> Membership.confirmClosed(context);
+      // The records that arrived while the site was recovering are still unanswered.
+      case ADOPT_INCARNATION -> {
+        MissedStatuses.flagDeferredMerges(context.tables(), context);
+        Membership.confirmClosed(context);
+      }
       default ->
           throw new RefusedException(
               Code.INVALID, "unsupported command kind " + command.getKindCase());

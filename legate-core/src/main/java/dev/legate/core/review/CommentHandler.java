@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
@@ -34,6 +36,9 @@ final class CommentHandler {
 
   /** The users in the threads to which the command replies. */
   private final Set<ReviewUser> threadParticipants = new LinkedHashSet<>();
+
+  /** The number of comments that each thread had before this command. */
+  private final Map<Long, Integer> previousCommentCounts = new HashMap<>();
 
   CommentHandler(CommandContext context, Review review) {
     this.context = context;
@@ -110,6 +115,15 @@ final class CommentHandler {
             .clearBody()
             .setDeleted(comment.getVerdict() == Verdict.NO_VERDICT)
             .setEdited(WriteStamps.create(context)));
+  }
+
+  void resolveThread(ThreadResolution command) {
+    long threadId = view.getThreadMember(review.getNumber(), command.getThreadId()).getThreadId();
+    boolean hasUnseenComments =
+        command.hasSeenCommentCount() && command.getSeenCommentCount() < getThreadSummary(threadId).getCommentCount();
+    if (!command.getResolved() || !hasUnseenComments) {
+      resolveThread(threadId, command.getResolved());
+    }
   }
 
   /** Resolves or reopens the thread that has the comment {@code commentId}. */
@@ -230,8 +244,11 @@ final class CommentHandler {
           .setThreadId(comment.getId())
           .setAnchor(anchor.toBuilder().setRevision(anchorRevision));
     }
+    int previousCount =
+        previousCommentCounts.computeIfAbsent(comment.getThreadId(), threadId -> getThreadSummary(threadId).getCommentCount());
+    boolean hasUnseenComments = input.hasSeenCommentCount() && input.getSeenCommentCount() < previousCount;
     long commentId = emitComment(comment);
-    if (input.hasResolved()) {
+    if (input.hasResolved() && !hasUnseenComments) {
       resolveThread(commentId, input.getResolved());
     }
     return commentId;

@@ -1,5 +1,10 @@
 package dev.legate.core.review;
 
+import java.util.function.Predicate;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.ChangeContext;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.core.CommandContext;
@@ -28,17 +33,63 @@ public final class MissedStatuses {
   /** A required status that fails now would have blocked a merge that knew of it. */
   public static void flagMerges(CommandContext context, List<Change> received) {
     for (Change change : Iterables.filter(received, MissedStatuses::isMerge)) {
-      Review review = change.getReview().getUpdate().getReview();
-      ImmutableSet<String> pusherLogins =
-          ImmutableSet.of(
-              review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
-      for (CommitStatus status :
-          RequiredStatuses.listCounted(new ReviewView(context.view()), review, pusherLogins)) {
-        if (status.getCreated().getSite().equals(context.site())
-            && RequiredStatuses.isFailing(status)) {
-          ReviewEvents.emit(context, review, ReviewEvent.Kind.STATUS_MISSED, status.getContext());
-        }
+      flagMerge(context, change.getReview().getUpdate().getReview());
+    }
+  }
+
+  /** Remembers the merges of a record that a recovering site applies, which cannot write yet. */
+  public static void deferMerges(ChangeContext context, List<Change> received) {
+    MutableTables tables = context.tables();
+    if (!context.record().getOrigin().equals(context.view().site())) {
+      for (Change change : Iterables.filter(received, MissedStatuses::isMerge)) {
+        long number = change.getReview().getNumber();
+        tables.put(ReviewTables.UNCHECKED_MERGES, Key.of(number), number);
+      }
+      return;
+    }
+    // Before its restore, the site has checked the merges that its own records depend on.
+    for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
+      WriteStamp merge = new ReviewView(context.view()).getReview((int) number).getClosed();
+      if (context.record().getDependenciesOrDefault(merge.getSite(), 0) >= merge.getSequence()) {
+        tables.delete(ReviewTables.UNCHECKED_MERGES, Key.of(number));
       }
     }
+  }
+
+  /** Flags, at the end of a recovery, the merges that {@link #deferMerges} has remembered. */
+  public static void flagDeferredMerges(MutableTables tables, CommandContext context) {
+    for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
+      flagMerge(context, new ReviewView(context.view()).getReview((int) number));
+      tables.delete(ReviewTables.UNCHECKED_MERGES, Key.of(number));
+    }
+  }
+
+  /** Flags the merges that lacked {@code rescued}, whose site is retired and cannot flag them. */
+  static void flagRescuedStatus(CommandContext context, CommitStatus rescued) {
+    new ReviewView(context.view())
+        .listByHead(rescued.getCommitId()).stream()
+        .filter(review -> review.getState() == Review.State.MERGED)
+        .forEach(review -> flagStatuses(context, review, rescued::equals));
+  }
+
+  private static void flagMerge(CommandContext context, Review review) {
+    flagStatuses(context, review, status -> status.getCreated().getSite().equals(context.site()));
+  }
+
+  private static void flagStatuses(CommandContext context, Review review, Predicate<CommitStatus> isMissed) {
+    ImmutableSet<String> pusherLogins =
+        ImmutableSet.of(
+            review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
+    List<String> commitIds =
+        MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
+            ? List.of(Reviews.getHeadId(review), review.getMergeCommitId())
+            : List.of(Reviews.getHeadId(review));
+    ReviewView view = new ReviewView(context.view());
+    commitIds.stream()
+        .flatMap(commitId -> RequiredStatuses.listCounted(view, review, commitId, pusherLogins).stream())
+        .filter(isMissed.and(RequiredStatuses::isFailing))
+        .map(CommitStatus::getContext)
+        .distinct()
+        .forEach(name -> ReviewEvents.emit(context, review, ReviewEvent.Kind.STATUS_MISSED, name));
   }
 }

@@ -44,11 +44,18 @@ final class ReviewChanges {
     this.number = number;
   }
 
-  /** Returns the site that may edit {@code comment}. The primary succeeds a retired site. */
+  /** Returns the site that may edit {@code comment}. */
   static String getCommentOwner(ProjectView project, Comment comment) {
-    return project.findSite(comment.getOwnerSite()).filter(SiteState::getRetired).isPresent()
-        ? project.state().getPrimary()
-        : comment.getOwnerSite();
+    return getSuccessor(project, comment.getOwnerSite());
+  }
+
+  /** Returns {@code site}, or the primary if {@code site} is retired. */
+  static String getSuccessor(ProjectView project, String site) {
+    return project.findSite(site).filter(SiteState::getRetired).isPresent() ? project.state().getPrimary() : site;
+  }
+
+  static WriteStamp getOrderStamp(CommitStatus status) {
+    return status.getCheckRun().hasOrderStamp() ? status.getCheckRun().getOrderStamp() : status.getCreated();
   }
 
   void apply(ReviewChange change) {
@@ -183,7 +190,7 @@ final class ReviewChanges {
 
   private void applyStatus(CommitStatus status) {
     tables.put(
-        ReviewTables.STATUSES, addStamp(Key.of(status.getCommitId()), status.getCreated()), status);
+        ReviewTables.STATUSES, addStamp(Key.of(status.getCommitId()), getOrderStamp(status)), status);
     Key runKey = Key.of(status.getCheckRun().getId());
     if (status.hasCheckRun()
         && tables

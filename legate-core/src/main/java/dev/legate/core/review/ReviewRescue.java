@@ -18,7 +18,7 @@ import java.util.Optional;
 /**
  * Keeps the reviews and comments of a retired site that returned, as changes of the primary.
  *
- * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, status, merge
+ * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, successful status, merge
  * or request to merge when ready.
  */
 final class ReviewRescue {
@@ -38,13 +38,18 @@ final class ReviewRescue {
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION, RELEASE, ASSET ->
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
+      case STATUS -> {
+        if (RequiredStatuses.isFailing(change.getStatus())) {
+          ReviewEmitter.emit(context, 0, change.toBuilder());
+          MissedStatuses.flagRescuedStatus(context, change.getStatus());
+        }
+      }
       case LATEST_VOTE -> {
         if (change.getLatestVote().getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
         }
       }
       case ATTENTION,
-          STATUS,
           AUTO_MERGE,
           QUEUE_ENTRY,
           PURGED_REVISION,

@@ -35,14 +35,10 @@ public final class ReviewStateMachine {
       case PUBLISH -> comments.get().publish(command.getPublish());
       case EDIT_COMMENT -> comments.get().edit(command.getEditComment());
       case DELETE_COMMENT_ID -> comments.get().delete(command.getDeleteCommentId());
-      case RESOLVE_THREAD ->
-          comments
-              .get()
-              .resolveThread(
-                  command.getResolveThread().getThreadId(),
-                  command.getResolveThread().getResolved());
+      case RESOLVE_THREAD -> comments.get().resolveThread(command.getResolveThread());
       case SET_ATTENTION -> setAttention(context, review.get(), command.getSetAttention());
-      case ADD_STATUS -> addStatus(context, command.getAddStatus());
+      case ADD_STATUS -> StatusHandler.addStatus(context, command.getAddStatus());
+      case EDIT_CHECK_RUN -> StatusHandler.editCheckRun(context, command.getEditCheckRun());
       case PUT_RELEASE -> Releases.putRelease(context, command.getPutRelease());
       case PUT_ASSET -> ReleaseAssets.putAsset(context, command.getPutAsset());
       case ADVANCE_HEAD -> advanceHead(context, review.get(), command.getAdvanceHead());
@@ -130,30 +126,6 @@ public final class ReviewStateMachine {
       attention.remove(entry.getUser());
     }
     attention.emitChanges();
-  }
-
-  private static void addStatus(CommandContext context, CommitStatus input) {
-    ReviewLimits.checkNotBlank("context", input.getContext());
-    ReviewLimits.checkLine("context", input.getContext(), ReviewLimits.MAX_NAME_LENGTH);
-    ReviewLimits.checkLine("target_url", input.getTargetUrl(), ReviewLimits.MAX_URL_LENGTH);
-    ReviewLimits.checkCount(
-        "characters in the description",
-        input.getDescription().length(),
-        ReviewLimits.MAX_TITLE_LENGTH);
-    CommitStatus.Builder status =
-        input.toBuilder()
-            .setId(context.allocateId())
-            .setCreator(Reviews.toUser(context.actor()))
-            .setCreated(WriteStamps.create(context));
-    if (input.hasCheckRun()) {
-      ReviewLimits.checkLine(
-          "external_id", input.getCheckRun().getExternalId(), ReviewLimits.MAX_URL_LENGTH);
-      if (input.getCheckRun().getId() == 0) {
-        status.getCheckRunBuilder().setId(status.getId()).setStartedAtMillis(context.timeMillis());
-      }
-    }
-    ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
-    context.result().addReviewsBuilder().addCreatedIds(status.getId());
   }
 
   private static void advanceHead(CommandContext context, Review review, AdvanceHead command) {

@@ -93,5 +93,8 @@ final class ReviewTables {
   /** Shard-wide: (project ID) of each project with a row in {@link #LOCAL_AUTO_MERGES}. */
   static final Table<Long> AUTO_MERGE_PROJECTS = Table.ofLongs(0xa1);
 
+  /** Site-local: (number) of each merge that a recovery applied, and that is not yet checked. */
+  static final Table<Long> UNCHECKED_MERGES = Table.ofLongs(0xb2);
+
   private ReviewTables() {}
 }

@@ -258,6 +258,14 @@ public final class ReviewView {
                 "review #%d has no inline comment %d".formatted(number, commentId)));
   }
 
+  /** Returns the count that a resolution covers, of the thread that has {@code commentId}. */
+  public int countThreadComments(int number, long commentId) {
+    return tables
+        .find(ReviewTables.COMMENTS, Key.of(number).add(commentId))
+        .map(header -> ThreadSummaries.getSummary(tables, number, header.getThreadId()).getCommentCount())
+        .orElse(0);
+  }
+
   /** Returns the inline threads, oldest first. */
   public List<CommentThread> listThreads(int number) {
 

@@ -155,7 +155,7 @@ final class ReviewWriter {
     edit.getAddedReviewersList().forEach(this::requestReviewer);
     editLabels(edit);
     if (edit.getDismissedVoterId() != 0) {
-      dismissVote(edit.getDismissedVoterId());
+      dismissVote(edit.getDismissedVoterId(), edit.getDismissedSummaryId());
     }
     if (edit.getClosed() && review.getState() != Review.State.CLOSED) {
       close(Review.State.CLOSED);
@@ -350,10 +350,18 @@ final class ReviewWriter {
     return Iterables.indexOf(review.getReviewersList(), other -> other.getId() == user.getId());
   }
 
-  private void dismissVote(long voterId) {
+  private void dismissVote(long voterId, long summaryId) {
     Reviews.requireOpen(review);
-    Reviews.findVote(review, voterId)
-        .ifPresent(vote -> addEvent(Kind.VOTE_DISMISSED, vote.getUser().getLogin()));
+    Vote vote = Reviews.findVote(review, voterId).orElse(null);
+    if (vote == null) {
+      return;
+    }
+    if (summaryId != 0 && summaryId != vote.getSummaryId()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s has replaced vote %d with vote %d".formatted(vote.getUser().getLogin(), summaryId, vote.getSummaryId()));
+    }
+    addEvent(Kind.VOTE_DISMISSED, vote.getUser().getLogin());
     Reviews.removeVote(review, voterId);
     LatestVote latest = QueuedVotes.getLatest(context.view().tables(), review.getNumber(), voterId);
     if (latest.hasQueued()) {

@@ -123,6 +123,9 @@ public final class RecordReceiver {
       // The origin has acknowledged the record, so a receiver has no right to refuse it.
       throw new IllegalStateException(e.getMessage(), e);
     }
+    if (delivery.getRecovering()) {
+      MissedStatuses.deferMerges(context, changes);
+    }
     return new LogWriter(context.tables(), view.site())
         .append(record, delivery.getEncodedRecord(), payload, delivery.getSender());
   }

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.proto.MergeOptions;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -78,7 +77,6 @@ class MissedStatusesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
   void flagsMergeThatArrivesDuringRecovery() {
     int number = mergeWithoutFailure();
 
@@ -93,7 +91,6 @@ class MissedStatusesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
   void keepsAndFlagsFailureOfRetiredSite() {
     int number = mergeWithoutFailure();
     frankfurt.accept(Command.newBuilder().setRetireSite(bangalore.name));
@@ -107,7 +104,6 @@ class MissedStatusesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-missed-status-not-flagged.md", message = "could not find")
   void flagsFailureOfQueuedCommit() {
     int number = openPassingReview();
     frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").addRequiredStatuses("ci").setMergeQueue(true)));

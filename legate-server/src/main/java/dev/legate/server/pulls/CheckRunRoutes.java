@@ -1,5 +1,8 @@
 package dev.legate.server.pulls;
 
+import dev.legate.core.proto.CheckRunEdit;
+import java.util.HashSet;
+import java.util.Set;
 import static com.google.common.base.Strings.emptyToNull;
 import static com.google.common.base.Strings.nullToEmpty;
 
@@ -22,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** GitHub's check runs. Each version of a run is a commit status, and counts as one in a merge. */
+/** GitHub's check runs. Each run is a commit status, and counts as one in a merge. */
 final class CheckRunRoutes {
   /** A merge reads a commit's statuses, so each must stay small. */
   private static final int MAX_SUMMARY_LENGTH = 1000;
@@ -51,25 +54,22 @@ final class CheckRunRoutes {
       @Nullable String detailsUrl,
       @Nullable String externalId,
       @Nullable Output output) {
-    CommitStatus applyTo(CommitStatus.Builder target) {
-      CheckRun.Builder run = target.getCheckRunBuilder();
-      Optional.ofNullable(name).ifPresent(target::setContext);
-      Optional.ofNullable(detailsUrl).ifPresent(target::setTargetUrl);
-      Optional.ofNullable(externalId).ifPresent(run::setExternalId);
+    CheckRunEdit.Builder toEdit() {
+      CheckRunEdit.Builder edit = CheckRunEdit.newBuilder().setStatus(nullToEmpty(status));
+      Optional.ofNullable(name).ifPresent(edit::setName);
+      Optional.ofNullable(detailsUrl).ifPresent(edit::setDetailsUrl);
+      Optional.ofNullable(externalId).ifPresent(edit::setExternalId);
       if (output != null) {
-        target.setDescription(nullToEmpty(output.title()));
-        run.setSummary(Ascii.truncate(nullToEmpty(output.summary()), MAX_SUMMARY_LENGTH, "..."));
+        edit.setTitle(nullToEmpty(output.title()))
+            .setSummary(Ascii.truncate(nullToEmpty(output.summary()), MAX_SUMMARY_LENGTH, "..."));
       }
       if (conclusion != null) {
-        target.setState(Parameters.parseChoice("conclusion", conclusion, STATES_BY_CONCLUSION));
-        run.setStatus("completed").setConclusion(conclusion);
+        edit.setState(Parameters.parseChoice("conclusion", conclusion, STATES_BY_CONCLUSION))
+            .setStatus("completed").setConclusion(conclusion);
       } else if (status != null && !Parameters.parseChoice("status", status, COMPLETED_BY_STATUS)) {
-        target.setState(State.PENDING);
-        run.setStatus(status).clearConclusion();
-      } else if (status != null && run.getConclusion().isEmpty()) {
-        throw HttpError.invalid("status=completed requires a conclusion");
+        edit.setState(State.PENDING);
       }
-      return target.build();
+      return edit;
     }
   }
 
@@ -94,9 +94,15 @@ final class CheckRunRoutes {
 
   static void listRuns(RequestContext request, RenderContext context) throws IOException {
     String commitId = StatusRoutes.resolveCommitId(request, context.snapshot());
+    boolean listsAll =
+        Parameters.parseChoice("filter", request.queryParam("filter").orElse("latest"), ImmutableMap.of("latest", false, "all", true));
+    ReviewView reviews = context.reviews();
+    List<CommitStatus> statuses = listsAll ? reviews.listStatuses(commitId) : reviews.listLatestStatuses(commitId);
+    // Format 4 stored each version of a run.
+    Set<Long> runIds = new HashSet<>();
     List<CommitStatus> runs =
-        context.reviews().listLatestStatuses(commitId).stream()
-            .filter(CommitStatus::hasCheckRun)
+        statuses.stream()
+            .filter(status -> status.hasCheckRun() && runIds.add(status.getCheckRun().getId()))
             .filter(
                 run -> request.queryParam("check_name").map(run.getContext()::equals).orElse(true))
             .filter(run ->
@@ -128,35 +134,20 @@ final class CheckRunRoutes {
                 request.access().projectId(),
                 snapshot -> StatusRoutes.findCommitId(request, snapshot, revision))
             .orElseThrow(() -> HttpError.invalid("head_sha names no commit: " + revision));
-    storeRun(
-        request,
-        201,
-        input.applyTo(
-            CommitStatus.newBuilder()
-                .setCommitId(commitId)
-                .setContext(PullRequests.requireField("name", input.name()))
-                .setCheckRun(CheckRun.newBuilder().setStatus("queued"))));
+    String name = PullRequests.requireField("name", input.name());
+    storeRun(request, 201, input.toEdit().setCommitId(commitId).setName(name).build());
   }
 
   private void updateRun(RequestContext request) {
-    CommitStatus run =
-        services
-            .store()
-            .read(
-                request.access().projectId(), snapshot -> requireRun(request, snapshot.reviews()));
-    if (run.getCreator().getId() != request.principal().id()) {
-      throw HttpError.forbidden(
-          "Only %s can update this check run".formatted(run.getCreator().getLogin()));
-    }
-    storeRun(request, 200, request.readBody(RunInput.class).applyTo(run.toBuilder()));
+    storeRun(request, 200, request.readBody(RunInput.class).toEdit().setId(request.pathParamAsLong("id")).build());
   }
 
-  private void storeRun(RequestContext request, int httpStatus, CommitStatus run) {
+  private void storeRun(RequestContext request, int httpStatus, CheckRunEdit edit) {
     request.respond(
         httpStatus,
         renderRun(
             new ReviewLinks(GitHubJson.from(request), request.access().project()),
-            services.statuses().addStatus(request.access(), run, request.requestId())));
+            services.statuses().editCheckRun(request.access(), edit, request.requestId())));
   }
 
   private static CommitStatus requireRun(RequestContext request, ReviewView reviews) {

@@ -1,5 +1,6 @@
 package dev.legate.server.pulls;
 
+import dev.legate.core.proto.ThreadResolution;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.REVIEW;
@@ -151,8 +152,7 @@ public final class ReviewRoutes {
         .resolveThread(
             request.access(),
             getNumber(request),
-            request.pathParamAsLong("id"),
-            resolved,
+            ThreadResolution.newBuilder().setThreadId(request.pathParamAsLong("id")).setResolved(resolved).build(),
             request.requestId());
     request.respondNoContent();
   }

@@ -197,7 +197,7 @@ public final class VoteRoutes {
       throw HttpError.invalid("Only an approval or a request for changes can be dismissed");
     }
     ReviewEdit edit =
-        ReviewEdit.newBuilder().setDismissedVoterId(summary.getAuthor().getId()).build();
+        ReviewEdit.newBuilder().setDismissedVoterId(summary.getAuthor().getId()).setDismissedSummaryId(summary.getId()).build();
     services
         .reviews()
         .editReview(request.access(), summary.getReviewNumber(), edit, request.requestId());

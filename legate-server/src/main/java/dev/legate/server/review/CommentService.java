@@ -196,11 +196,9 @@ public final class CommentService {
         access, createCommand(access, commentId).setDeleteCommentId(commentId), requestId);
   }
 
-  /** Resolves or reopens the thread that has the comment {@code commentId}. */
+  /** Resolves or reopens a thread. {@code thread_id} may name any of its comments. */
   public void resolveThread(
-      ProjectAccess access, int number, long commentId, boolean resolved, String requestId) {
-    ThreadResolution.Builder resolution =
-        ThreadResolution.newBuilder().setThreadId(commentId).setResolved(resolved);
+      ProjectAccess access, int number, ThreadResolution resolution, String requestId) {
     store.execute(
         access,
         ReviewCommand.newBuilder().setNumber(number).setResolveThread(resolution),

@@ -88,6 +88,10 @@ public final class DraftService {
               // A repeat of the request must return the same draft ID.
               long hash = Hashing.sha256().hashUnencodedChars(requestId).asLong();
               return comment.toBuilder()
+                  .setSeenCommentCount(
+                      comment.hasSeenCommentCount()
+                          ? comment.getSeenCommentCount()
+                          : snapshot.reviews().countThreadComments(number, comment.getReplyToId()))
                   .setAnchor(anchor)
                   .setDraftId(1 + Math.floorMod(hash, MAX_DRAFT_ID - 1))
                   .build();
@@ -286,7 +290,7 @@ public final class DraftService {
   }
 
   private static NewComment clearId(NewComment comment) {
-    return comment.toBuilder().clearDraftId().build();
+    return comment.toBuilder().clearDraftId().clearSeenCommentCount().build();
   }
 
   private static long assignId(long draftId) {

@@ -1,5 +1,9 @@
 package dev.legate.server.review;
 
+import org.eclipse.jgit.lib.ObjectId;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CheckRunEdit;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Refusal.Code;
@@ -35,18 +39,41 @@ public final class StatusService {
 
   /** Adds {@code status}, whose commit the caller has resolved in this project. */
   public CommitStatus addStatus(ProjectAccess access, CommitStatus status, String requestId) {
-    access.require(Permission.WRITE);
-    // Pages link to it, so a javascript: URL must never be stored.
-    if (!status.getTargetUrl().isEmpty() && !WEB_URL.matcher(status.getTargetUrl()).matches()) {
-      throw new RefusedException(Code.INVALID, "target_url must start with http:// or https://");
-    }
-    long id =
-        store
-            .execute(access, ReviewCommand.newBuilder().setAddStatus(status), requestId)
-            .getReviews(0)
-            .getCreatedIds(0);
+    checkUrl(status.getTargetUrl());
+    long id = executeCommand(access, ReviewCommand.newBuilder().setAddStatus(status), status.getCommitId(), requestId);
     return store.readResult(
         access.projectId(),
         snapshot -> snapshot.reviews().findStatus(status.getCommitId(), id).orElseThrow());
+  }
+
+  /** Updates a check run, or starts one for a commit that the caller has resolved. */
+  public CommitStatus editCheckRun(ProjectAccess access, CheckRunEdit edit, String requestId) {
+    checkUrl(edit.getDetailsUrl());
+    long id = executeCommand(access, ReviewCommand.newBuilder().setEditCheckRun(edit), edit.getCommitId(), requestId);
+    return store.readResult(access.projectId(), snapshot -> snapshot.reviews().findCheckRun(id).orElseThrow());
+  }
+
+  /**
+   * Returns the ID of the status or run.
+   *
+   * @param commitId a commit without which no site applies the record, or empty for an update of a
+   *     run, which follows the record that started the run
+   */
+  private long executeCommand(ProjectAccess access, ReviewCommand.Builder write, String commitId, String requestId) {
+    access.require(Permission.WRITE);
+    Command.Builder command = access.newCommand(requestId).setReview(write);
+    if (!commitId.isEmpty()) {
+      ObjectPayload payload =
+          store.read(access.projectId(), snapshot -> snapshot.objects().referTo(List.of(ObjectId.fromString(commitId))));
+      command.setObjects(payload);
+    }
+    return store.execute(access, command).getReviews(0).getCreatedIds(0);
+  }
+
+  /** Pages link to {@code url}, so a javascript: URL must never be stored. */
+  private static void checkUrl(String url) {
+    if (!url.isEmpty() && !WEB_URL.matcher(url).matches()) {
+      throw new RefusedException(Code.INVALID, "target_url must start with http:// or https://");
+    }
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ class SupersededResultTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-dismissal-removes-later-vote.md", message = "expected: 409")
   void dismissalOfReplacedApprovalKeepsVeto() {
     String path = fixture.formatPullPath(number, "/reviews");
     long approvalId = chen.post(path, Map.of("event", "APPROVE")).path("id").asLong();
@@ -46,7 +44,6 @@ class SupersededResultTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-check-run-update.md", message = "expected: 405")
   void updateOfOlderRunKeepsNewerFailure() {
     fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
     String olderPath = createRun();
@@ -63,7 +60,6 @@ class SupersededResultTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-check-run-update.md", message = "expected: \"(success|Coverage)")
   void concurrentUpdatesOfRunKeepBothFields() {
     for (int index = 0; index < 20; index++) {
       String path = createRun();

@@ -7,7 +7,6 @@ import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.submitForm;
 
 import com.microsoft.playwright.Page;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +25,6 @@ class UnseenReplyTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-resolution-hides-reply.md", message = "resolved")
   void resolvingShowsUnseenReplyAndKeepsThreadOpen() {
     addReply();
 
@@ -38,7 +36,6 @@ class UnseenReplyTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-resolution-hides-reply.md", message = "resolved")
   void draftDoesNotResolveLaterReply() {
     page.locator(".thread summary.button").click();
     fillField(page, "Write a reply", "Done.");

@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.core.proto.ThreadResolution;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
 import dev.legate.core.proto.CommentAnchor;
@@ -110,6 +111,7 @@ public final class CommentActions {
     comment.setBody(form.getText("body"));
     if (form.getBoolean("resolved")) {
       comment.setResolved(true);
+      findSeenCommentCount(form).ifPresent(comment::setSeenCommentCount);
     }
     if (form.has("draft")) {
       drafts.addComment(request.access(), getNumber(request), comment.build(), request.requestId());
@@ -157,13 +159,15 @@ public final class CommentActions {
   }
 
   private void resolveThread(RequestContext request) {
-    boolean resolved = Form.fromBody(request).getBoolean("resolved");
-    comments.resolveThread(
-        request.access(),
-        getNumber(request),
-        request.pathParamAsLong("id"),
-        resolved,
-        request.requestId());
+    Form form = Form.fromBody(request);
+    ThreadResolution.Builder resolution =
+        ThreadResolution.newBuilder().setThreadId(request.pathParamAsLong("id")).setResolved(form.getBoolean("resolved"));
+    findSeenCommentCount(form).ifPresent(resolution::setSeenCommentCount);
+    comments.resolveThread(request.access(), getNumber(request), resolution.build(), request.requestId());
+  }
+
+  private static Optional<Integer> findSeenCommentCount(Form form) {
+    return Optional.of("seen_comment_count").filter(form::has).map(form::getInt);
   }
 
   private void editDraft(RequestContext request, ReviewContext context) {

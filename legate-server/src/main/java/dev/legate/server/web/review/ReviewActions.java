@@ -150,6 +150,7 @@ public final class ReviewActions {
             .addAllAddedLabels(form.getList("add_labels"))
             .addAllRemovedLabels(form.getAll("remove_label"))
             .setDismissedVoterId(form.getLong("dismiss_voter"));
+    edit.setDismissedSummaryId(form.getLong("vote_of_" + edit.getDismissedVoterId()));
     form.getList("add_reviewers")
         .forEach(
             name -> edit.addAddedReviewers(users.requireReader(request.access().project(), name)));
