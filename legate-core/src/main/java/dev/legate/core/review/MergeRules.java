@@ -78,6 +78,10 @@ public final class MergeRules {
     }
     blockers.addAll(listVoteBlockers(rule, tally));
     blockers.addAll(RequiredStatuses.listBlockers(view, review, Reviews.getHeadId(review), tally));
+    if (rule.getRequireResolvedThreads()
+        && !view.listThreads(review.getNumber()).stream().allMatch(CommentThread::isResolved)) {
+      blockers.add(new MergeBlocker(Kind.THREADS, "all threads must be resolved"));
+    }
     if (rule.getMergeQueue()) {
       new MergeQueueView(view).findBlocker(review, tally).ifPresent(blockers::add);
     }

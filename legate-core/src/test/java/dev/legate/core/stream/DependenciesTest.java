@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -31,7 +30,6 @@ class DependenciesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-merge-overtakes-thread.md", message = "could not find")
   void mergeDependsOnThreadsIfTheyMustBeResolved() {
     frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").setRequireResolvedThreads(true)));
     int number = frankfurt.openReview();

@@ -59,6 +59,7 @@ public final class MergeChecker {
   private final ReviewUsers users;
   private final RevisionRanges ranges;
   private final DiffService diffs;
+  private final StatusCollector collector;
   private final VoteCounter voteCounter;
   private final StackChecker stackChecker = new StackChecker();
   private final Cache<TrialKey, Trial> trials =
@@ -68,7 +69,8 @@ public final class MergeChecker {
           .build();
 
   public MergeChecker(
-      Federation federation, ReviewUsers users, RevisionRanges ranges, DiffService diffs) {
+      Federation federation, ReviewUsers users, RevisionRanges ranges, DiffService diffs, StatusCollector collector) {
+    this.collector = collector;
     this.federation = federation;
     this.users = users;
     this.ranges = ranges;
@@ -120,11 +122,6 @@ public final class MergeChecker {
                   "the review lacks changes of %s; update it".formatted(review.getTargetBranch())));
         }
       }
-      if (rule.getRequireResolvedThreads()
-          && !snapshot.reviews().listThreads(review.getNumber()).stream()
-              .allMatch(CommentThread::isResolved)) {
-        blockers.add(new MergeBlocker(Kind.THREADS, "all threads must be resolved"));
-      }
       findDisconnection(snapshot.reviews(), review)
           .ifPresent(refusal ->
               blockers.add(new MergeBlocker(Kind.SITE_DISCONNECTED, refusal.getMessage())));
@@ -151,11 +148,12 @@ public final class MergeChecker {
     return voteCounter.countVotes(snapshot, project, review);
   }
 
-  /** Returns the refusal for a merge whose target or review belongs to an unreachable site. */
+  /** Returns the refusal for a merge that needs an unreachable site. */
   Optional<Refusal> findDisconnection(ReviewView reviews, Review review) {
     String targetOwner = reviews.project().leases().getOwner(Reviews.getTargetRef(review));
     return findDisconnection(targetOwner, "the target " + review.getTargetBranch())
-        .or(() -> findDisconnection(reviews.getOwner(review), "review #" + review.getNumber()));
+        .or(() -> findDisconnection(reviews.getOwner(review), "review #" + review.getNumber()))
+        .or(() -> collector.findDisconnection(reviews.project(), review));
   }
 
   private Optional<Refusal> findDisconnection(String owner, String subject) {

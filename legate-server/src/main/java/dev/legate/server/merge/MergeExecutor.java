@@ -65,6 +65,7 @@ public final class MergeExecutor {
   private final Catalog catalog;
   private final ReviewUsers users;
   private final MergeChecker checker;
+  private final StatusCollector collector;
   private final Admission admission;
   private final Striped<Lock> targetLocks = Striped.lock(LOCK_STRIPE_COUNT);
 
@@ -74,12 +75,14 @@ public final class MergeExecutor {
       Catalog catalog,
       ReviewUsers users,
       MergeChecker checker,
+      StatusCollector collector,
       Admission admission) {
     this.store = store;
     this.federation = federation;
     this.catalog = catalog;
     this.users = users;
     this.checker = checker;
+    this.collector = collector;
     this.admission = admission;
   }
 
@@ -117,7 +120,7 @@ public final class MergeExecutor {
 
     CommandResult run() {
       try {
-        new StatusCollector(store, federation)
+        collector
             .receiveStatuses(projectId, request.getNumber(), callerSite);
         return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
       } catch (RuntimeException e) {

@@ -1,5 +1,10 @@
 package dev.legate.server.merge;
 
+import dev.legate.federation.FederationConfig;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Refusal;
+import java.util.Optional;
+import java.util.List;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
@@ -16,28 +21,64 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Fetches, before a merge, the statuses that other sites have accepted but not yet delivered. */
-final class StatusCollector {
+/** Fetches, before a merge, the statuses, threads and queued votes that other sites have accepted but not yet delivered. */
+public final class StatusCollector {
+  private record Sources(List<String> requiredSites, Set<String> reporters) {}
+
   private final ReviewStore store;
   private final Federation federation;
+  private final boolean mergeWhileDisconnected;
 
-  StatusCollector(ReviewStore store, Federation federation) {
+  public StatusCollector(ReviewStore store, Federation federation, FederationConfig config) {
+    this.mergeWhileDisconnected = config.mergeWhileDisconnected();
     this.store = store;
     this.federation = federation;
   }
 
-  /** Skips {@code callerSite}, whose statuses preceded its request. */
+  /** Returns the refusal for a merge that must hear from a site that is disconnected. */
+  Optional<Refusal> findDisconnection(ProjectView project, Review review) {
+    return listRequiredSites(project, review).stream()
+        .filter(site -> !federation.isConnected(site))
+        .findFirst()
+        .map(site -> createRefusal(site, review.getNumber()));
+  }
+
+  /** Skips {@code callerSite}, whose records preceded its request. */
   void receiveStatuses(long projectId, int number, String callerSite) {
-    Set<String> reporters =
-        store.read(projectId, snapshot -> listReporters(snapshot.reviews(), number));
+    Sources sources =
+        store.read(
+            projectId,
+            snapshot ->
+                new Sources(
+                    listRequiredSites(snapshot.project(), snapshot.reviews().getReview(number)),
+                    listReporters(snapshot.reviews(), number)));
     for (String site : federation.sites()) {
-      if (reporters.contains(site)
-          && !site.equals(federation.site())
-          && !site.equals(callerSite)
-          && federation.isConnected(site)) {
-        receiveFrom(site, projectId, number);
+      boolean required = sources.requiredSites().contains(site);
+      if ((required || sources.reporters().contains(site)) && !site.equals(federation.site()) && !site.equals(callerSite)) {
+        boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number);
+        if (required && !received) {
+          throw new RefusedException(createRefusal(site, number));
+        }
       }
     }
+  }
+
+  /** A site that has not joined the project has accepted no write. */
+  private List<String> listRequiredSites(ProjectView project, Review review) {
+    return Reviews.isOpen(review) && !mergeWhileDisconnected && project.isProtected(Reviews.getTargetRef(review))
+        ? federation.sites().stream().filter(site -> project.findSite(site).isPresent()).toList()
+        : List.of();
+  }
+
+  private static Refusal createRefusal(String site, int number) {
+    return Refusal.newBuilder()
+        .setCode(Code.SITE_DISCONNECTED)
+        .setOwner(site)
+        .setSubject("review #" + number)
+        .setMessage(
+            "review #%d may have statuses, threads or votes at %s, which is disconnected; merge later or choose \"merge when ready\""
+                .formatted(number, site))
+        .build();
   }
 
   /**
@@ -59,10 +100,11 @@ final class StatusCollector {
     return sites;
   }
 
-  /** A site that turns out to be cut off blocks no merge. It flags the merge later if need be. */
-  private void receiveFrom(String site, long projectId, int number) {
+  /** Returns false if {@code site} turns out to be disconnected. */
+  private boolean receiveFrom(String site, long projectId, int number) {
     try {
       federation.synchronize(site, projectId, Scopes.ofReview(number));
+      return true;
     } catch (RefusedException | OutcomeUnknownException e) {
       boolean disconnected =
           !federation.isConnected(site)
@@ -73,6 +115,7 @@ final class StatusCollector {
             Code.UNAVAILABLE,
             "the statuses of review #%d did not arrive from %s; try again".formatted(number, site));
       }
+      return false;
     }
   }
 }

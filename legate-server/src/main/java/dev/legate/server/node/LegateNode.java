@@ -128,6 +128,7 @@ public final class LegateNode implements AutoCloseable {
                 config.dataDirectory(),
                 cluster,
                 federation,
+                config.federation(),
                 catalog,
                 diffs,
                 admission,

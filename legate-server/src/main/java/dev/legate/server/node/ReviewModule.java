@@ -1,5 +1,7 @@
 package dev.legate.server.node;
 
+import dev.legate.server.merge.StatusCollector;
+import dev.legate.federation.FederationConfig;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
@@ -59,6 +61,7 @@ public final class ReviewModule implements AutoCloseable {
       Path dataDirectory,
       SiteCluster cluster,
       Federation federation,
+      FederationConfig federationConfig,
       CatalogModule catalog,
       DiffService diffs,
       Admission admission,
@@ -71,9 +74,10 @@ public final class ReviewModule implements AutoCloseable {
         new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
     voteQueueWorker = new VoteQueueWorker(cluster, voteQueue, scheduler, meters);
     services = ReviewServices.create(store, federation, users, diffs, voteQueue, clock);
-    mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs);
+    StatusCollector collector = new StatusCollector(store, federation, federationConfig);
+    mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs, collector);
     MergeExecutor executor =
-        new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker, admission);
+        new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker, collector, admission);
     executor.registerHandler();
     merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, users, meters);
     autoMergeWorker =

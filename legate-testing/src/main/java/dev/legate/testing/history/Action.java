@@ -48,10 +48,9 @@ sealed interface Action {
   record ReadComments(int number, List<String> bodies) implements Action {}
 
   /**
-   * A merge of a review into the protected branch. Repeats share an idempotency key, and {@code
-   * ownerSite} owns the review at the first attempt. A web form reports no {@code commitId}.
+   * A merge of a review into the protected branch. Repeats share an idempotency key. A web form reports no {@code commitId}.
    */
-  record Merge(int number, String ownerSite, String commitId) implements Action {}
+  record Merge(int number, String commitId) implements Action {}
 
   /** A request to merge when ready, or its cancellation. Repeats share an idempotency key. */
   record SetAutoMerge(int number, boolean enabled) implements Action {}

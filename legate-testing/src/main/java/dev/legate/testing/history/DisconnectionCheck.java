@@ -49,16 +49,13 @@ final class DisconnectionCheck extends Check {
 
   private void checkMerges(History cut) {
     for (Operation<Merge> merge : cut.selectAcknowledged(Merge.class)) {
-      boolean needsBothSites =
-          !merge.site().equals(cut.primarySite())
-              || !merge.action().ownerSite().equals(cut.primarySite());
-      // An attempt before the cut may have merged the review, or moved its lease.
+      // An attempt before the cut may have merged the review.
       Operation<Merge> firstAttempt =
           mergeAttempts.get(merge.qualify(merge.action().number())).getFirst();
-      if (needsBothSites && cut.faults().getFirst().covers(firstAttempt)) {
+      if (cut.faults().getFirst().covers(firstAttempt)) {
         report(
             Promise.P5,
-            "A merge that needs both sites succeeded during a cut",
+            "A merge to the protected branch succeeded during a cut",
             merge,
             cut.faults());
       }

@@ -152,7 +152,7 @@ final class ReviewCheck extends Check {
     for (Operation<ReportStatus> status : history.selectAcknowledged(ReportStatus.class)) {
       ProjectState.Review review = finalReviews.get(status.qualify(status.action().number()));
       if (!status.action().successful() && review != null && review.merged()) {
-        report(Promise.P5, "A merge missed a failing status of the review's owner", status);
+        report(Promise.P5, "A merge missed a failing status", status);
       }
     }
   }

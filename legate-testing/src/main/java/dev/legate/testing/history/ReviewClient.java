@@ -131,11 +131,11 @@ final class ReviewClient {
     Client client = context.drawPercent(WEB_FORM_PERCENT) ? Client.WEB_FORM : Client.BUILT_IN;
     // Without an expected head, only the approval rule keeps a new revision out.
     String expectedHead = context.drawPercent(50) ? review.headId().name() : "";
-    // Requests go to the review's owner, because a push from another site could move its lease.
+    // The push goes to the review's owner, because one from another site could move its lease.
     ReviewClient ownerClient =
         new ReviewClient(context.forkAt(workspace.cluster().site(review.ownerSite())), pool);
     if (context.drawPercent(20)) {
-      ownerClient.reportStatus(review, /* successful= */ false);
+      new ReviewClient(context.forkAt(context.drawSite()), pool).reportStatus(review, /* successful= */ false);
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (context.drawPercent(35)) {
@@ -235,7 +235,7 @@ final class ReviewClient {
 
   private Operation<Merge> sendMerge(ReviewPool.Entry review, Client client, String expectedHead) {
     ClientSession session = context.openSession(review.project()).withClient(client);
-    Merge merge = new Merge(review.number(), review.ownerSite(), "");
+    Merge merge = new Merge(review.number(), "");
     return session.execute(
         merge,
         () -> {
@@ -250,7 +250,7 @@ final class ReviewClient {
               expectedHead.isEmpty() ? Map.of() : Map.of("sha", expectedHead);
           JsonNode response =
               session.sendIdempotent(workspace.author(), "PUT", path, body, review.title());
-          return new Merge(review.number(), review.ownerSite(), response.path("sha").asText());
+          return new Merge(review.number(), response.path("sha").asText());
         });
   }
 

@@ -210,18 +210,11 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"bangalore,bangalore", "bangalore,frankfurt", "frankfurt,bangalore"})
+  @CsvSource({"bangalore,bangalore", "bangalore,frankfurt", "frankfurt,bangalore", "frankfurt,frankfurt"})
   void detectsGuessedMerge(String mergingSite, String ownerSite) {
     mergeDuringCut(mergingSite, ownerSite);
 
-    assertViolations("P5: A merge that needs both sites succeeded during a cut");
-  }
-
-  @Test
-  void acceptsMergeOfPrimaryReviewDuringCut() {
-    mergeDuringCut(PRIMARY, PRIMARY);
-
-    assertViolations();
+    assertViolations("P5: A merge to the protected branch succeeded during a cut");
   }
 
   @Test
@@ -236,7 +229,7 @@ class HistoryCheckerTest {
     history.add(REPLICA, createPush(CREATE_A), Outcome.REFUSED);
     history.add(REPLICA, new OpenReview("title", 0), Outcome.REFUSED);
     history.add(REPLICA, new Comment(1, "text", 0), Outcome.REFUSED);
-    history.add(REPLICA, new Merge(1, REPLICA, ""), Outcome.REFUSED);
+    history.add(REPLICA, new Merge(1, ""), Outcome.REFUSED);
     history.apply(CREATE_A, new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
     history.addFinalReview(1, "title", true, new ProjectState.Comment(7, "text"));
 
@@ -279,7 +272,7 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsRepeatOfEarlierMergeDuringCut() {
-    history.add(REPLICA, new Merge(1, REPLICA, ""), Outcome.UNKNOWN);
+    history.add(REPLICA, new Merge(1, ""), Outcome.UNKNOWN);
     mergeDuringCut(REPLICA, REPLICA);
 
     assertViolations();
@@ -326,7 +319,7 @@ class HistoryCheckerTest {
   void detectsMergeThatIgnoredRevision() {
     history.acknowledge(REPLICA, new OpenReview("title", 1));
     history.acknowledge(REPLICA, new PushRevision(1, "second", /* toSourceBranch= */ false));
-    history.acknowledge(PRIMARY, new Merge(1, REPLICA, "merge"));
+    history.acknowledge(PRIMARY, new Merge(1, "merge"));
     history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
     history.addFinalReview(
         new ProjectState.Review(
@@ -423,7 +416,7 @@ class HistoryCheckerTest {
     history.acknowledge(PRIMARY, new ReportStatus(1, /* successful= */ false));
     mergeDuringCut(PRIMARY, PRIMARY);
 
-    assertViolations("P5: A merge missed a failing status of the review's owner");
+    assertViolations("P5: A merge missed a failing status", "P5: A merge to the protected branch succeeded during a cut");
   }
 
   @Test
@@ -475,7 +468,7 @@ class HistoryCheckerTest {
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {
     history.acknowledge(ownerSite, new OpenReview("title", 1));
-    history.duringCut(() -> history.acknowledge(mergingSite, new Merge(1, ownerSite, "merge")));
+    history.duringCut(() -> history.acknowledge(mergingSite, new Merge(1, "merge")));
     history.addFinalReview(1, "title", true);
     history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
   }

@@ -98,20 +98,19 @@ class MergeQueueTest {
   }
 
   @Test
-  void disconnectedSitesEntryDelaysNobodyAndReturnsWithTheLink() {
-    int remote = enqueueReview(fixture.replica, "one", "merge");
-    String remoteId = awaitQueueCommit(remote, "one");
+  void entryLeavesTheQueueDuringCutAndReturnsWithTheLink() {
+    int number = enqueueReview(fixture.primary, "one", "merge");
+    String firstId = awaitQueueCommit(number, "one");
     fixture.cluster.cutLinkAndAwaitDetection();
-    reportStatus(fixture.replica, remoteId, "success");
+    reportStatus(fixture.primary, firstId, "success");
     fixture.git.run(
         "remote", "set-url", "origin", fixture.primary.remoteUrl(fixture.asha, fixture.project));
 
-    String localId = awaitQueueCommit(enqueueReview(fixture.primary, "two", "merge"), "two");
-    reportStatus(fixture.primary, localId, "success");
-    awaitEmptyQueue(localId);
+    awaitEmptyQueue(fixture.git.resolveRevision("main"));
+    fixture.advanceMain("two", "direct");
     fixture.cluster.healLink();
 
-    String rebuiltId = awaitQueueCommit(remote, "one", "two");
+    String rebuiltId = awaitQueueCommit(number, "one", "two");
     reportStatus(fixture.primary, rebuiltId, "success");
     awaitEmptyQueue(rebuiltId);
   }

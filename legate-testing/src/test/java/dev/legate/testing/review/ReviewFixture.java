@@ -29,18 +29,29 @@ final class ReviewFixture {
           .mapToObj(number -> "line " + number + "\n")
           .collect(Collectors.joining());
 
-  final TestCluster cluster = TestCluster.shared();
-  final TestSite primary = cluster.primary();
-  final TestSite replica = cluster.replica();
-  final TestUser asha = cluster.createUser("asha");
-  final TestUser ben = cluster.createUser("ben");
-  final TestUser chen = cluster.createUser("chen");
-  final TestProject project = cluster.createProject(asha, ben, chen);
+  final TestCluster cluster;
+  final TestSite primary;
+  final TestSite replica;
+  final TestUser asha;
+  final TestUser ben;
+  final TestUser chen;
+  final TestProject project;
 
   /** Asha's clone, whose origin is the replica. */
   final StockGit git;
 
   ReviewFixture(Path directory) {
+    this(TestCluster.shared(), directory);
+  }
+
+  ReviewFixture(TestCluster cluster, Path directory) {
+    this.cluster = cluster;
+    primary = cluster.primary();
+    replica = cluster.replica();
+    asha = cluster.createUser("asha");
+    ben = cluster.createUser("ben");
+    chen = cluster.createUser("chen");
+    project = cluster.createProject(asha, ben, chen);
     git = StockGit.init(directory, replica.remoteUrl(asha, project));
     git.commitFile("app.txt", INITIAL_TEXT, "Start");
     git.run("push", "origin", "main");

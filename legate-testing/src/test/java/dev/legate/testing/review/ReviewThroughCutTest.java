@@ -56,12 +56,13 @@ class ReviewThroughCutTest {
     assertRefused(fixture.tryMerge(primary, local, Map.of()), 503, "site_disconnected");
     int ownedByPrimary = fixture.openReview(primary, "own", "c.txt", "c\n");
     fixture.approveReview(primary, fixture.ben, ownedByPrimary);
-    fixture.tryMerge(primary, ownedByPrimary, Map.of()).requireSuccess();
+    assertRefused(fixture.tryMerge(primary, ownedByPrimary, Map.of()), 503, "site_disconnected");
 
     fixture.cluster.healLink();
     fixture.cluster.awaitConvergence();
     assertThat(fixture.getReview(local, "").path("state").asText()).isEqualTo("open");
     fixture.tryMerge(replica, local, Map.of()).requireSuccess();
+    fixture.tryMerge(primary, ownedByPrimary, Map.of()).requireSuccess();
     assertThat(ben.post(fixture.formatPullPath(remote, "/reviews"), vote).path("state").asText())
         .isEqualTo("APPROVED");
     fixture.cluster.awaitConvergence();

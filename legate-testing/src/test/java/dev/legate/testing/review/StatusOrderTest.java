@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,12 +19,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusOrderTest {
-  private final ReviewFixture fixture;
-  private final TestCluster cluster;
+  private ReviewFixture fixture;
+  private TestCluster cluster;
 
   StatusOrderTest(@TempDir Path directory) {
-    fixture = new ReviewFixture(directory);
-    cluster = fixture.cluster;
+    createProject(TestCluster.shared(), directory);
+  }
+
+  private void createProject(TestCluster target, Path directory) {
+    cluster = target;
+    fixture = new ReviewFixture(target, directory);
     fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
   }
 
@@ -41,7 +44,6 @@ class StatusOrderTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-merge-during-cut.md", message = "expected: 503")
   void mergeDuringCutWaitsForFailureAtReplica() {
     int number = openPassingReview(fixture.primary);
     cluster.cutLinkAndAwaitDetection();
@@ -58,7 +60,6 @@ class StatusOrderTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-merge-during-cut.md", message = "expected: 503")
   void mergeIsRefusedBeforeCutIsDetected() {
     int number = openPassingReview(fixture.primary);
     cluster.cutLink();
@@ -67,7 +68,14 @@ class StatusOrderTest {
   }
 
   @Test
-  void mergeDuringCutIsFlaggedAfterwards() {
+  void configuredMergeDuringCutIsFlaggedAfterwards(@TempDir Path directory) {
+    try (TestCluster configured = TestCluster.builder().nodesPerSite(1).config("federation.mergeWhileDisconnected", true).start()) {
+      createProject(configured, directory);
+      assertMergeDuringCutIsFlagged();
+    }
+  }
+
+  private void assertMergeDuringCutIsFlagged() {
     int number = openPassingReview(fixture.primary);
     cluster.cutLinkAndAwaitDetection();
     reportStatus("failure");
@@ -92,7 +100,6 @@ class StatusOrderTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-status-overtakes-commit.md", message = "the run precedes its commit")
   void statusNeverPrecedesItsCommit() {
     String knownId = fixture.git.resolveRevision("HEAD");
     createBacklog();
