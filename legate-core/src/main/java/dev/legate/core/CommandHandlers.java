@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
@@ -14,6 +13,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
+import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;

@@ -20,10 +20,10 @@ import java.util.Map;
  * @param acknowledgementInterval how long acknowledgements are collected into one Raft entry
  * @param bulkConnections connections to each peer node for packs and backlog
  * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
- * @param mergeWhileDisconnected lets the primary merge its own reviews to a protected branch without
- *     hearing from every site, which keeps those merges available in a cut and saves a round trip. It
- *     is off because such a merge can miss a failing status, a thread or a veto that a replica has
- *     acknowledged. Turn it on only if that is better than waiting for the link. See
+ * @param mergeWhileDisconnected lets the primary merge its own reviews to a protected branch
+ *     without hearing from every site, which keeps those merges available in a cut and saves a
+ *     round trip. It is off because such a merge can miss a failing status, a thread or a veto that
+ *     a replica has acknowledged. Turn it on only if that is better than waiting for the link. See
  *     journal/bug-merge-during-cut.md.
  */
 public record FederationConfig(

@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
@@ -22,8 +20,10 @@ import dev.legate.core.proto.ThreadSummary;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -120,7 +120,8 @@ final class CommentHandler {
   void resolveThread(ThreadResolution command) {
     long threadId = view.getThreadMember(review.getNumber(), command.getThreadId()).getThreadId();
     boolean hasUnseenComments =
-        command.hasSeenCommentCount() && command.getSeenCommentCount() < getThreadSummary(threadId).getCommentCount();
+        command.hasSeenCommentCount()
+            && command.getSeenCommentCount() < getThreadSummary(threadId).getCommentCount();
     if (!command.getResolved() || !hasUnseenComments) {
       resolveThread(threadId, command.getResolved());
     }
@@ -245,8 +246,10 @@ final class CommentHandler {
           .setAnchor(anchor.toBuilder().setRevision(anchorRevision));
     }
     int previousCount =
-        previousCommentCounts.computeIfAbsent(comment.getThreadId(), threadId -> getThreadSummary(threadId).getCommentCount());
-    boolean hasUnseenComments = input.hasSeenCommentCount() && input.getSeenCommentCount() < previousCount;
+        previousCommentCounts.computeIfAbsent(
+            comment.getThreadId(), threadId -> getThreadSummary(threadId).getCommentCount());
+    boolean hasUnseenComments =
+        input.hasSeenCommentCount() && input.getSeenCommentCount() < previousCount;
     long commentId = emitComment(comment);
     if (input.hasResolved() && !hasUnseenComments) {
       resolveThread(commentId, input.getResolved());

@@ -1,18 +1,18 @@
 package dev.legate.core.review;
 
-import java.util.function.Predicate;
-import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.ChangeContext;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.WriteStamp;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Flags a merge that another site made without a failing status from this site. The site of the
@@ -68,15 +68,16 @@ public final class MissedStatuses {
   static void flagRescuedStatus(CommandContext context, CommitStatus rescued) {
     new ReviewView(context.view())
         .listByHead(rescued.getCommitId()).stream()
-        .filter(review -> review.getState() == Review.State.MERGED)
-        .forEach(review -> flagStatuses(context, review, rescued::equals));
+            .filter(review -> review.getState() == Review.State.MERGED)
+            .forEach(review -> flagStatuses(context, review, rescued::equals));
   }
 
   private static void flagMerge(CommandContext context, Review review) {
     flagStatuses(context, review, status -> status.getCreated().getSite().equals(context.site()));
   }
 
-  private static void flagStatuses(CommandContext context, Review review, Predicate<CommitStatus> isMissed) {
+  private static void flagStatuses(
+      CommandContext context, Review review, Predicate<CommitStatus> isMissed) {
     ImmutableSet<String> pusherLogins =
         ImmutableSet.of(
             review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
@@ -86,7 +87,8 @@ public final class MissedStatuses {
             : List.of(Reviews.getHeadId(review));
     ReviewView view = new ReviewView(context.view());
     commitIds.stream()
-        .flatMap(commitId -> RequiredStatuses.listCounted(view, review, commitId, pusherLogins).stream())
+        .flatMap(
+            commitId -> RequiredStatuses.listCounted(view, review, commitId, pusherLogins).stream())
         .filter(isMissed.and(RequiredStatuses::isFailing))
         .map(CommitStatus::getContext)
         .distinct()

@@ -57,7 +57,8 @@ public final class RequiredStatuses {
   }
 
   /** Returns the statuses that decide the requirements. */
-  static List<CommitStatus> listCounted(ReviewView view, Review review, String commitId, Set<String> pusherLogins) {
+  static List<CommitStatus> listCounted(
+      ReviewView view, Review review, String commitId, Set<String> pusherLogins) {
     return evaluateRequirements(view, review, commitId, pusherLogins).stream()
         .flatMap(requirement -> Stream.ofNullable(requirement.counted))
         .distinct()

@@ -51,11 +51,15 @@ final class ReviewChanges {
 
   /** Returns {@code site}, or the primary if {@code site} is retired. */
   static String getSuccessor(ProjectView project, String site) {
-    return project.findSite(site).filter(SiteState::getRetired).isPresent() ? project.state().getPrimary() : site;
+    return project.findSite(site).filter(SiteState::getRetired).isPresent()
+        ? project.state().getPrimary()
+        : site;
   }
 
   static WriteStamp getOrderStamp(CommitStatus status) {
-    return status.getCheckRun().hasOrderStamp() ? status.getCheckRun().getOrderStamp() : status.getCreated();
+    return status.getCheckRun().hasOrderStamp()
+        ? status.getCheckRun().getOrderStamp()
+        : status.getCreated();
   }
 
   void apply(ReviewChange change) {
@@ -190,7 +194,9 @@ final class ReviewChanges {
 
   private void applyStatus(CommitStatus status) {
     tables.put(
-        ReviewTables.STATUSES, addStamp(Key.of(status.getCommitId()), getOrderStamp(status)), status);
+        ReviewTables.STATUSES,
+        addStamp(Key.of(status.getCommitId()), getOrderStamp(status)),
+        status);
     Key runKey = Key.of(status.getCheckRun().getId());
     if (status.hasCheckRun()
         && tables

@@ -18,8 +18,8 @@ import java.util.Optional;
 /**
  * Keeps the reviews and comments of a retired site that returned, as changes of the primary.
  *
- * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, successful status, merge
- * or request to merge when ready.
+ * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, successful
+ * status, merge or request to merge when ready.
  */
 final class ReviewRescue {
   private final CommandContext context;

@@ -262,7 +262,8 @@ public final class ReviewView {
   public int countThreadComments(int number, long commentId) {
     return tables
         .find(ReviewTables.COMMENTS, Key.of(number).add(commentId))
-        .map(header -> ThreadSummaries.getSummary(tables, number, header.getThreadId()).getCommentCount())
+        .map(header ->
+            ThreadSummaries.getSummary(tables, number, header.getThreadId()).getCommentCount())
         .orElse(0);
   }
 

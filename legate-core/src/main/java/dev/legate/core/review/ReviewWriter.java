@@ -359,7 +359,8 @@ final class ReviewWriter {
     if (summaryId != 0 && summaryId != vote.getSummaryId()) {
       throw new RefusedException(
           Code.CONFLICT,
-          "%s has replaced vote %d with vote %d".formatted(vote.getUser().getLogin(), summaryId, vote.getSummaryId()));
+          "%s has replaced vote %d with vote %d"
+              .formatted(vote.getUser().getLogin(), summaryId, vote.getSummaryId()));
     }
     addEvent(Kind.VOTE_DISMISSED, vote.getUser().getLogin());
     Reviews.removeVote(review, voterId);

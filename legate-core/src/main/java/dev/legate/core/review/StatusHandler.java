@@ -33,7 +33,10 @@ final class StatusHandler {
       }
     }
     ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
-    context.result().addReviewsBuilder().addCreatedIds(status.hasCheckRun() ? status.getCheckRun().getId() : status.getId());
+    context
+        .result()
+        .addReviewsBuilder()
+        .addCreatedIds(status.hasCheckRun() ? status.getCheckRun().getId() : status.getId());
   }
 
   static void editCheckRun(CommandContext context, CheckRunEdit edit) {
@@ -61,7 +64,8 @@ final class StatusHandler {
       status.setState(edit.getState());
       run.setStatus(edit.getStatus()).setConclusion(edit.getConclusion());
     } else if (!edit.getStatus().isEmpty() && run.getConclusion().isEmpty()) {
-      throw new RefusedException(Code.INVALID, "status=%s requires a conclusion".formatted(edit.getStatus()));
+      throw new RefusedException(
+          Code.INVALID, "status=%s requires a conclusion".formatted(edit.getStatus()));
     }
     addStatus(context, status.build());
   }
@@ -71,14 +75,17 @@ final class StatusHandler {
     CommitStatus stored =
         new ReviewView(context.view())
             .findCheckRun(id)
-            .orElseThrow(() -> new RefusedException(Code.NOT_FOUND, "check run %d does not exist".formatted(id)));
+            .orElseThrow(() ->
+                new RefusedException(Code.NOT_FOUND, "check run %d does not exist".formatted(id)));
     if (stored.getCreator().getId() != context.actor().getUserId()) {
       throw new RefusedException(
-          Code.FORBIDDEN, "only %s can update this check run".formatted(stored.getCreator().getLogin()));
+          Code.FORBIDDEN,
+          "only %s can update this check run".formatted(stored.getCreator().getLogin()));
     }
     CommitStatus.Builder status = stored.toBuilder();
     status.getCheckRunBuilder().setOrderStamp(ReviewChanges.getOrderStamp(stored));
-    String owner = ReviewChanges.getSuccessor(context.view(), status.getCheckRun().getOrderStamp().getSite());
+    String owner =
+        ReviewChanges.getSuccessor(context.view(), status.getCheckRun().getOrderStamp().getSite());
     if (!owner.equals(context.site())) {
       throw RefusedException.forOtherOwner("check run " + id, owner);
     }

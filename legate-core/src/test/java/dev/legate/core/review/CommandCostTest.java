@@ -176,6 +176,8 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
       measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
       measure(frankfurt, buildStatus(ReviewCommands.CHEN, HEAD, "ci", State.SUCCESS));
+      measureOnReview(
+          command -> command.getEditCheckRunBuilder().setCommitId(formatId(HEAD)).setName("lint"));
       measureOnReview(command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
       ReviewView reviews = new ReviewView(frankfurt.view());
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();

@@ -1,10 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.ReviewCommand;
-import java.util.function.Consumer;
-import dev.legate.core.proto.MergeQueueEntry;
-import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.proto.MergeOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -13,9 +8,14 @@ import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.WriteStamp;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,19 +106,37 @@ class MissedStatusesTest extends TwoSiteFixture {
   @Test
   void flagsFailureOfQueuedCommit() {
     int number = openPassingReview();
-    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").addRequiredStatuses("ci").setMergeQueue(true)));
-    executeAtPrimary(number, command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance()));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setProtect(
+                ProtectionRule.newBuilder()
+                    .setPattern("main")
+                    .addRequiredStatuses("ci")
+                    .setMergeQueue(true)));
+    executeAtPrimary(
+        number, command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance()));
     ReviewView reviews = new ReviewView(frankfurt.view());
     WriteStamp request = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
     executeAtPrimary(number, command -> command.setEnqueue(request));
-    MergeQueueEntry entry = new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();
-    MergeQueueEntry.Builder built = entry.toBuilder().setBaseId(frankfurt.view().refs().getObjectId("refs/heads/main")).setCommitId(TestSite.formatId(3));
-    executeAtPrimary(number, command -> command.getReplaceQueueEntryBuilder().setExpected(entry).setNext(built));
-    frankfurt.accept(ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.SUCCESS));
+    MergeQueueEntry entry =
+        new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();
+    MergeQueueEntry.Builder built =
+        entry.toBuilder()
+            .setBaseId(frankfurt.view().refs().getObjectId("refs/heads/main"))
+            .setCommitId(TestSite.formatId(3));
+    executeAtPrimary(
+        number, command -> command.getReplaceQueueEntryBuilder().setExpected(entry).setNext(built));
+    frankfurt.accept(
+        ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.SUCCESS));
     exchangeRecords();
-    bangalore.accept(ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.FAILURE));
+    bangalore.accept(
+        ReviewCommands.buildStatus(ReviewCommands.CHEN, 3, "ci", CommitStatus.State.FAILURE));
 
-    frankfurt.accept(ReviewCommands.buildMerge(frankfurt, number, merge -> merge.setAutoMergeSite(frankfurt.name).setNewTargetId(built.getCommitId())));
+    frankfurt.accept(
+        ReviewCommands.buildMerge(
+            frankfurt,
+            number,
+            merge -> merge.setAutoMergeSite(frankfurt.name).setNewTargetId(built.getCommitId())));
     exchangeRecords();
 
     assertThat(listFlags(frankfurt, number)).containsExactly("ci");

@@ -31,11 +31,21 @@ class DependenciesTest extends TwoSiteFixture {
 
   @Test
   void mergeDependsOnThreadsIfTheyMustBeResolved() {
-    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("main").setRequireResolvedThreads(true)));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setProtect(
+                ProtectionRule.newBuilder().setPattern("main").setRequireResolvedThreads(true)));
     int number = frankfurt.openReview();
     frankfurt.deliverTo(bangalore);
     Command.Builder comment = Command.newBuilder();
-    comment.getReviewBuilder().setNumber(number).getPublishBuilder().addCommentsBuilder().setBody("Why?").getAnchorBuilder().setPath("a.txt");
+    comment
+        .getReviewBuilder()
+        .setNumber(number)
+        .getPublishBuilder()
+        .addCommentsBuilder()
+        .setBody("Why?")
+        .getAnchorBuilder()
+        .setPath("a.txt");
     long sequence = bangalore.accept(comment).getSequence();
 
     assertThat(selectForSubject(bangalore, frankfurt, Scopes.ofReview(number))).contains(sequence);

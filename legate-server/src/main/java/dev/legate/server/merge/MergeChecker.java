@@ -11,7 +11,6 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeBlocker.Kind;
 import dev.legate.core.review.MergeRules;
@@ -69,7 +68,11 @@ public final class MergeChecker {
           .build();
 
   public MergeChecker(
-      Federation federation, ReviewUsers users, RevisionRanges ranges, DiffService diffs, StatusCollector collector) {
+      Federation federation,
+      ReviewUsers users,
+      RevisionRanges ranges,
+      DiffService diffs,
+      StatusCollector collector) {
     this.collector = collector;
     this.federation = federation;
     this.users = users;

@@ -1,14 +1,11 @@
 package dev.legate.server.merge;
 
-import dev.legate.federation.FederationConfig;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Refusal;
-import java.util.Optional;
-import java.util.List;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.MergeQueueView;
@@ -16,12 +13,18 @@ import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
+import dev.legate.federation.FederationConfig;
 import dev.legate.server.review.ReviewStore;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Fetches, before a merge, the statuses, threads and queued votes that other sites have accepted but not yet delivered. */
+/**
+ * Fetches, before a merge, the statuses, threads and queued votes that other sites have accepted
+ * but not yet delivered.
+ */
 public final class StatusCollector {
   private record Sources(List<String> requiredSites, Set<String> reporters) {}
 
@@ -54,7 +57,9 @@ public final class StatusCollector {
                     listReporters(snapshot.reviews(), number)));
     for (String site : federation.sites()) {
       boolean required = sources.requiredSites().contains(site);
-      if ((required || sources.reporters().contains(site)) && !site.equals(federation.site()) && !site.equals(callerSite)) {
+      if ((required || sources.reporters().contains(site))
+          && !site.equals(federation.site())
+          && !site.equals(callerSite)) {
         boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number);
         if (required && !received) {
           throw new RefusedException(createRefusal(site, number));
@@ -65,7 +70,9 @@ public final class StatusCollector {
 
   /** A site that has not joined the project has accepted no write. */
   private List<String> listRequiredSites(ProjectView project, Review review) {
-    return Reviews.isOpen(review) && !mergeWhileDisconnected && project.isProtected(Reviews.getTargetRef(review))
+    return Reviews.isOpen(review)
+            && !mergeWhileDisconnected
+            && project.isProtected(Reviews.getTargetRef(review))
         ? federation.sites().stream().filter(site -> project.findSite(site).isPresent()).toList()
         : List.of();
   }

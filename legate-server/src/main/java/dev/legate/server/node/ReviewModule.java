@@ -1,9 +1,8 @@
 package dev.legate.server.node;
 
-import dev.legate.server.merge.StatusCollector;
-import dev.legate.federation.FederationConfig;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
+import dev.legate.federation.FederationConfig;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.graphql.GraphRoutes;
@@ -15,6 +14,7 @@ import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.merge.MergeExecutor;
 import dev.legate.server.merge.MergeQueue;
 import dev.legate.server.merge.MergeService;
+import dev.legate.server.merge.StatusCollector;
 import dev.legate.server.pulls.CommentRoutes;
 import dev.legate.server.pulls.DraftRoutes;
 import dev.legate.server.pulls.GerritRoutes;
@@ -77,7 +77,8 @@ public final class ReviewModule implements AutoCloseable {
     StatusCollector collector = new StatusCollector(store, federation, federationConfig);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs, collector);
     MergeExecutor executor =
-        new MergeExecutor(store, federation, catalog.catalog(), users, mergeChecker, collector, admission);
+        new MergeExecutor(
+            store, federation, catalog.catalog(), users, mergeChecker, collector, admission);
     executor.registerHandler();
     merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, users, meters);
     autoMergeWorker =

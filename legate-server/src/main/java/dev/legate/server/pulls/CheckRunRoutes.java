@@ -1,8 +1,5 @@
 package dev.legate.server.pulls;
 
-import dev.legate.core.proto.CheckRunEdit;
-import java.util.HashSet;
-import java.util.Set;
 import static com.google.common.base.Strings.emptyToNull;
 import static com.google.common.base.Strings.nullToEmpty;
 
@@ -10,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import dev.legate.core.proto.CheckRun;
+import dev.legate.core.proto.CheckRunEdit;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.review.ReviewView;
@@ -21,8 +19,10 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** GitHub's check runs. Each run is a commit status, and counts as one in a merge. */
@@ -65,7 +65,8 @@ final class CheckRunRoutes {
       }
       if (conclusion != null) {
         edit.setState(Parameters.parseChoice("conclusion", conclusion, STATES_BY_CONCLUSION))
-            .setStatus("completed").setConclusion(conclusion);
+            .setStatus("completed")
+            .setConclusion(conclusion);
       } else if (status != null && !Parameters.parseChoice("status", status, COMPLETED_BY_STATUS)) {
         edit.setState(State.PENDING);
       }
@@ -95,9 +96,13 @@ final class CheckRunRoutes {
   static void listRuns(RequestContext request, RenderContext context) throws IOException {
     String commitId = StatusRoutes.resolveCommitId(request, context.snapshot());
     boolean listsAll =
-        Parameters.parseChoice("filter", request.queryParam("filter").orElse("latest"), ImmutableMap.of("latest", false, "all", true));
+        Parameters.parseChoice(
+            "filter",
+            request.queryParam("filter").orElse("latest"),
+            ImmutableMap.of("latest", false, "all", true));
     ReviewView reviews = context.reviews();
-    List<CommitStatus> statuses = listsAll ? reviews.listStatuses(commitId) : reviews.listLatestStatuses(commitId);
+    List<CommitStatus> statuses =
+        listsAll ? reviews.listStatuses(commitId) : reviews.listLatestStatuses(commitId);
     // Format 4 stored each version of a run.
     Set<Long> runIds = new HashSet<>();
     List<CommitStatus> runs =
@@ -139,7 +144,10 @@ final class CheckRunRoutes {
   }
 
   private void updateRun(RequestContext request) {
-    storeRun(request, 200, request.readBody(RunInput.class).toEdit().setId(request.pathParamAsLong("id")).build());
+    storeRun(
+        request,
+        200,
+        request.readBody(RunInput.class).toEdit().setId(request.pathParamAsLong("id")).build());
   }
 
   private void storeRun(RequestContext request, int httpStatus, CheckRunEdit edit) {

@@ -1,6 +1,5 @@
 package dev.legate.server.pulls;
 
-import dev.legate.core.proto.ThreadResolution;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.REVIEW;
@@ -14,6 +13,7 @@ import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.ReviewStack;
 import dev.legate.server.catalog.GitHubJson;
@@ -152,7 +152,10 @@ public final class ReviewRoutes {
         .resolveThread(
             request.access(),
             getNumber(request),
-            ThreadResolution.newBuilder().setThreadId(request.pathParamAsLong("id")).setResolved(resolved).build(),
+            ThreadResolution.newBuilder()
+                .setThreadId(request.pathParamAsLong("id"))
+                .setResolved(resolved)
+                .build(),
             request.requestId());
     request.respondNoContent();
   }

@@ -197,7 +197,10 @@ public final class VoteRoutes {
       throw HttpError.invalid("Only an approval or a request for changes can be dismissed");
     }
     ReviewEdit edit =
-        ReviewEdit.newBuilder().setDismissedVoterId(summary.getAuthor().getId()).setDismissedSummaryId(summary.getId()).build();
+        ReviewEdit.newBuilder()
+            .setDismissedVoterId(summary.getAuthor().getId())
+            .setDismissedSummaryId(summary.getId())
+            .build();
     services
         .reviews()
         .editReview(request.access(), summary.getReviewNumber(), edit, request.requestId());

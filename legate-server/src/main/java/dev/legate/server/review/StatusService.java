@@ -1,11 +1,10 @@
 package dev.legate.server.review;
 
-import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CheckRunEdit;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.CheckRunEdit;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.server.auth.Permission;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Records the results that CI systems report for commits. They need no lease. */
 public final class StatusService {
@@ -40,7 +40,12 @@ public final class StatusService {
   /** Adds {@code status}, whose commit the caller has resolved in this project. */
   public CommitStatus addStatus(ProjectAccess access, CommitStatus status, String requestId) {
     checkUrl(status.getTargetUrl());
-    long id = executeCommand(access, ReviewCommand.newBuilder().setAddStatus(status), status.getCommitId(), requestId);
+    long id =
+        executeCommand(
+            access,
+            ReviewCommand.newBuilder().setAddStatus(status),
+            status.getCommitId(),
+            requestId);
     return store.readResult(
         access.projectId(),
         snapshot -> snapshot.reviews().findStatus(status.getCommitId(), id).orElseThrow());
@@ -49,8 +54,14 @@ public final class StatusService {
   /** Updates a check run, or starts one for a commit that the caller has resolved. */
   public CommitStatus editCheckRun(ProjectAccess access, CheckRunEdit edit, String requestId) {
     checkUrl(edit.getDetailsUrl());
-    long id = executeCommand(access, ReviewCommand.newBuilder().setEditCheckRun(edit), edit.getCommitId(), requestId);
-    return store.readResult(access.projectId(), snapshot -> snapshot.reviews().findCheckRun(id).orElseThrow());
+    long id =
+        executeCommand(
+            access,
+            ReviewCommand.newBuilder().setEditCheckRun(edit),
+            edit.getCommitId(),
+            requestId);
+    return store.readResult(
+        access.projectId(), snapshot -> snapshot.reviews().findCheckRun(id).orElseThrow());
   }
 
   /**
@@ -59,12 +70,15 @@ public final class StatusService {
    * @param commitId a commit without which no site applies the record, or empty for an update of a
    *     run, which follows the record that started the run
    */
-  private long executeCommand(ProjectAccess access, ReviewCommand.Builder write, String commitId, String requestId) {
+  private long executeCommand(
+      ProjectAccess access, ReviewCommand.Builder write, String commitId, String requestId) {
     access.require(Permission.WRITE);
     Command.Builder command = access.newCommand(requestId).setReview(write);
     if (!commitId.isEmpty()) {
       ObjectPayload payload =
-          store.read(access.projectId(), snapshot -> snapshot.objects().referTo(List.of(ObjectId.fromString(commitId))));
+          store.read(
+              access.projectId(),
+              snapshot -> snapshot.objects().referTo(List.of(ObjectId.fromString(commitId))));
       command.setObjects(payload);
     }
     return store.execute(access, command).getReviews(0).getCreatedIds(0);

@@ -48,7 +48,8 @@ sealed interface Action {
   record ReadComments(int number, List<String> bodies) implements Action {}
 
   /**
-   * A merge of a review into the protected branch. Repeats share an idempotency key. A web form reports no {@code commitId}.
+   * A merge of a review into the protected branch. Repeats share an idempotency key. A web form
+   * reports no {@code commitId}.
    */
   record Merge(int number, String commitId) implements Action {}
 

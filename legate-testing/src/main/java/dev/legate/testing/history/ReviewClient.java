@@ -135,7 +135,8 @@ final class ReviewClient {
     ReviewClient ownerClient =
         new ReviewClient(context.forkAt(workspace.cluster().site(review.ownerSite())), pool);
     if (context.drawPercent(20)) {
-      new ReviewClient(context.forkAt(context.drawSite()), pool).reportStatus(review, /* successful= */ false);
+      new ReviewClient(context.forkAt(context.drawSite()), pool)
+          .reportStatus(review, /* successful= */ false);
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (context.drawPercent(35)) {

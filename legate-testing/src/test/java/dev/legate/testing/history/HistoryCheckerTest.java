@@ -210,7 +210,12 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"bangalore,bangalore", "bangalore,frankfurt", "frankfurt,bangalore", "frankfurt,frankfurt"})
+  @CsvSource({
+    "bangalore,bangalore",
+    "bangalore,frankfurt",
+    "frankfurt,bangalore",
+    "frankfurt,frankfurt"
+  })
   void detectsGuessedMerge(String mergingSite, String ownerSite) {
     mergeDuringCut(mergingSite, ownerSite);
 
@@ -416,7 +421,9 @@ class HistoryCheckerTest {
     history.acknowledge(PRIMARY, new ReportStatus(1, /* successful= */ false));
     mergeDuringCut(PRIMARY, PRIMARY);
 
-    assertViolations("P5: A merge missed a failing status", "P5: A merge to the protected branch succeeded during a cut");
+    assertViolations(
+        "P5: A merge missed a failing status",
+        "P5: A merge to the protected branch succeeded during a cut");
   }
 
   @Test

@@ -49,7 +49,10 @@ class StatusOrderTest {
     cluster.cutLinkAndAwaitDetection();
     reportStatus("failure");
 
-    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 503, "bangalore, which is disconnected");
+    assertRefused(
+        fixture.tryMerge(fixture.primary, number, Map.of()),
+        503,
+        "bangalore, which is disconnected");
     fixture.primary.api(fixture.ben).put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
     cluster.healLink();
     cluster.awaitConvergence();
@@ -69,7 +72,11 @@ class StatusOrderTest {
 
   @Test
   void configuredMergeDuringCutIsFlaggedAfterwards(@TempDir Path directory) {
-    try (TestCluster configured = TestCluster.builder().nodesPerSite(1).config("federation.mergeWhileDisconnected", true).start()) {
+    try (TestCluster configured =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config("federation.mergeWhileDisconnected", true)
+            .start()) {
       createProject(configured, directory);
       assertMergeDuringCutIsFlagged();
     }
@@ -112,14 +119,17 @@ class StatusOrderTest {
 
     RestClient api = fixture.primary.api(fixture.asha);
     await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable(laterRunPath));
-    assertThat(api.isAvailable(pendingRunPath) && !api.isAvailable(fixture.project.apiPath("/commits/" + pendingId)))
+    assertThat(
+            api.isAvailable(pendingRunPath)
+                && !api.isAvailable(fixture.project.apiPath("/commits/" + pendingId)))
         .as("the run precedes its commit")
         .isFalse();
   }
 
   private String createCheckRun(String commitId) {
     String path = fixture.project.apiPath("/check-runs");
-    JsonNode run = fixture.replica.api(fixture.chen).post(path, Map.of("name", "ci", "head_sha", commitId));
+    JsonNode run =
+        fixture.replica.api(fixture.chen).post(path, Map.of("name", "ci", "head_sha", commitId));
     return path + "/" + run.path("id").asLong();
   }
 

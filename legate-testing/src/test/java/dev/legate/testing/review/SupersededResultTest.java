@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A change of one vote or check run affects no other. */
 class SupersededResultTest {
-  private static final Map<String, ?> OUTPUT = Map.of("output", Map.of("title", "Coverage", "summary", "81%"));
+  private static final Map<String, ?> OUTPUT =
+      Map.of("output", Map.of("title", "Coverage", "summary", "81%"));
 
   private final ReviewFixture fixture;
   private final RestClient chen;
@@ -36,7 +37,8 @@ class SupersededResultTest {
     long vetoId = chen.post(path, Map.of("event", "REQUEST_CHANGES")).path("id").asLong();
     RestClient admin = fixture.primary.api(fixture.asha);
 
-    assertRefused(admin.send("PUT", path + "/" + approvalId + "/dismissals", Map.of()), 409, "has replaced");
+    assertRefused(
+        admin.send("PUT", path + "/" + approvalId + "/dismissals", Map.of()), 409, "has replaced");
 
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "requested changes");
     admin.put(path + "/" + vetoId + "/dismissals", Map.of());
@@ -64,7 +66,8 @@ class SupersededResultTest {
     for (int index = 0; index < 20; index++) {
       String path = createRun();
 
-      CompletableFuture<JsonNode> output = CompletableFuture.supplyAsync(() -> chen.patch(path, OUTPUT));
+      CompletableFuture<JsonNode> output =
+          CompletableFuture.supplyAsync(() -> chen.patch(path, OUTPUT));
       chen.patch(path, Map.of("conclusion", "success"));
       output.join();
 
@@ -76,6 +79,8 @@ class SupersededResultTest {
 
   private String createRun() {
     String path = fixture.project.apiPath("/check-runs");
-    return path + "/" + chen.post(path, Map.of("name", "ci", "head_sha", headId)).path("id").asLong();
+    return path
+        + "/"
+        + chen.post(path, Map.of("name", "ci", "head_sha", headId)).path("id").asLong();
   }
 }

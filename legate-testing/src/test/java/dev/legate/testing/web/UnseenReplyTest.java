@@ -19,7 +19,14 @@ class UnseenReplyTest extends ReviewBrowserBase {
 
   @BeforeEach
   void openPageWithThread() {
-    threadId = review.api().post(review.getApiPath("/pulls/%d/comments"), Map.of("path", "lines.txt", "line", 1, "body", "Why?")).path("id").asLong();
+    threadId =
+        review
+            .api()
+            .post(
+                review.getApiPath("/pulls/%d/comments"),
+                Map.of("path", "lines.txt", "line", 1, "body", "Why?"))
+            .path("id")
+            .asLong();
     page = review.openPage("/files");
     assertThat(page.locator(".thread")).containsText("Why?");
   }
@@ -51,8 +58,14 @@ class UnseenReplyTest extends ReviewBrowserBase {
   }
 
   private void addReply() {
-    review.project().cluster().replica().api(review.project().reviewer())
-        .post(review.getApiPath("/pulls/%d/comments/" + threadId + "/replies"), Map.of("body", "Still wrong."));
+    review
+        .project()
+        .cluster()
+        .replica()
+        .api(review.project().reviewer())
+        .post(
+            review.getApiPath("/pulls/%d/comments/" + threadId + "/replies"),
+            Map.of("body", "Still wrong."));
   }
 
   private void assertThreadIsOpen() {

@@ -1,12 +1,12 @@
 package dev.legate.server.web.review;
 
-import dev.legate.core.proto.ThreadResolution;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.Permission;
@@ -161,9 +161,12 @@ public final class CommentActions {
   private void resolveThread(RequestContext request) {
     Form form = Form.fromBody(request);
     ThreadResolution.Builder resolution =
-        ThreadResolution.newBuilder().setThreadId(request.pathParamAsLong("id")).setResolved(form.getBoolean("resolved"));
+        ThreadResolution.newBuilder()
+            .setThreadId(request.pathParamAsLong("id"))
+            .setResolved(form.getBoolean("resolved"));
     findSeenCommentCount(form).ifPresent(resolution::setSeenCommentCount);
-    comments.resolveThread(request.access(), getNumber(request), resolution.build(), request.requestId());
+    comments.resolveThread(
+        request.access(), getNumber(request), resolution.build(), request.requestId());
   }
 
   private static Optional<Integer> findSeenCommentCount(Form form) {
