@@ -39,7 +39,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 These commits are in the history, but their changes are not applied, because their tests have not passed. Cherry-pick them.
 
-- `9a294a6f..f7149c2b`: merges during a cut, threads, dismissals, check runs and missed statuses.
 - `3121b325..3bd1d7e0`: restores, recoveries, snapshots, late changes of settings and the unprotected default branch.
 - `9a294a6f..44b9c036`: merge rules.
 
@@ -107,7 +106,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 ### Restores and replication
 
 - A restore loses the drafts, sessions and unsent queued votes from after the backup.
-- A recovering or retired site writes no `status_missed` flag, nor does the merge queue. A forwarded push waits for all earlier LFS objects.
+- A forwarded push waits for all earlier LFS objects.
   Pushes over 512 KiB, LFS objects and cancellations wait for the backlog. Nothing overtakes records of format 3.
 - Read: a project that is purged after a backup may never be erased at a restored site.
 - Read: a loan that returns in the last moments of a recovery ends only at the project's next lease change.
@@ -118,7 +117,6 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 - A copy of a push is recognized for 30 minutes, and until four of that user's pushes to the project are refused or reverted.
   JGit, libgit2 and a custom `User-Agent` are assumed never to repeat. Unanswered attempts of format 3 are not migrated.
-- A merge that another site starts does not wait for a queued veto.
 - Delegations move only while all sites are connected without a backlog.
 - The short command after a refusal needs the usual branch name and the remote `origin`. The second printed command always works.
 
