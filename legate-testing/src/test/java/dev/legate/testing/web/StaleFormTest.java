@@ -1,5 +1,7 @@
 package dev.legate.testing.web;
 
+import dev.legate.testsupport.ExpectedFailure;
+import com.microsoft.playwright.Locator;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
@@ -81,7 +83,7 @@ class StaleFormTest extends ReviewBrowserBase {
     page.getByPlaceholder("release/*").fill("refs/heads/main");
     findButton(page, "Add rule").click();
     assertThat(page.locator("[role=alert]")).containsText("already has a rule");
-    page.reload();
+    submitForm(page, "Discard");
     assertThat(findField(page, "Required approvals")).hasValue("3");
     assertThat(findField(page, "Require approval from CODEOWNERS")).isChecked();
 
@@ -107,13 +109,7 @@ class StaleFormTest extends ReviewBrowserBase {
 
   @Test
   void keepsWebhookInactiveWhenSavingEvents() {
-    String url = review.project().cluster().replica().url() + "/api/absent";
-    String suffix =
-        "/hooks/"
-            + review
-                .api()
-                .post(review.getApiPath("/hooks"), Map.of("config", Map.of("url", url)))
-                .path("id");
+    String suffix = createHook();
     Page page = review.openProjectPage("/settings" + suffix);
     review.api().patch(review.getApiPath(suffix), Map.of("active", false));
 
@@ -122,5 +118,101 @@ class StaleFormTest extends ReviewBrowserBase {
 
     assertThat(findField(page, "status")).isChecked();
     assertThat(findField(page, "Active")).not().isChecked();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-form-replaces-unseen-change.md", message = "ci/security")
+  void warnsAboutEachChangeThatItWouldReplace() {
+    Page first = review.openProjectPage("/settings/protection");
+    Page second = review.openProjectPage("/settings/protection");
+    fillField(first, "Required approvals", "2");
+    submitForm(first, "Save rule");
+    fillField(second, "Required approvals", "3");
+    findStatusesField(second).fill("ci/build");
+    findButton(second, "Save rule").click();
+    assertThat(second.locator("[role=alert]")).containsText("required approvals");
+
+    findStatusesField(first).fill("ci/security");
+    submitForm(first, "Save rule");
+    findButton(second, "Save rule").click();
+
+    assertThat(second.locator("[role=alert]")).containsText("ci/security");
+    submitForm(second, "Save rule");
+    assertThat(findField(second, "Required approvals")).hasValue("3");
+    assertThat(findStatusesField(second)).hasValue("ci/build");
+  }
+
+  @Test
+  void warnsBeforeReplacingNewerSecretOfWebhook() {
+    String suffix = createHook();
+    Page page = review.openProjectPage("/settings" + suffix);
+    Page other = review.openProjectPage("/settings" + suffix);
+    fillField(other, "Secret", "colleague");
+    submitForm(other, "Save webhook");
+
+    fillField(page, "Secret", "mine");
+    findButton(page, "Save webhook").click();
+
+    assertThat(page.locator("[role=alert]")).containsText("secret has changed");
+    assertThat(page.locator("[role=alert]")).not().containsText("colleague");
+    submitForm(page, "Save webhook");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-form-drops-unsaved-input.md", message = "expected to have value")
+  void keepsUnsavedRowWhenAnotherIsSaved() {
+    String login = review.project().reviewer().login();
+    Page page = review.openProjectPage("/settings/members");
+    findField(page, "Permission of " + login).selectOption("read");
+
+    fillField(page, "Login", review.project().cluster().createUser("mira").login());
+    submitForm(page, "Add member");
+
+    assertThat(findField(page, "Permission of " + login)).hasValue("read");
+    assertThat(page.locator("[data-unsaved]:visible")).hasCount(1);
+    submitForm(page, "Discard");
+    assertThat(findField(page, "Permission of " + login)).hasValue("write");
+    assertThat(page.locator("[data-unsaved]:visible")).hasCount(0);
+  }
+
+  @Test
+  void keepsUnsavedRuleWhenAnotherIsAdded() {
+    Page page = review.openProjectPage("/settings/protection");
+    fillField(page, "Required approvals", "4");
+    findField(page, "Allow no merge commits").check();
+
+    page.getByText("New rule").click();
+    page.getByPlaceholder("release/*").fill("stable");
+    submitForm(page, "Add rule");
+
+    Locator rule = page.locator("form:has([name=pattern][value=main])");
+    assertThat(rule.getByLabel("Required approvals")).hasValue("4");
+    assertThat(rule.getByLabel("Allow no merge commits")).isChecked();
+    assertThat(page.locator("[data-unsaved]:visible")).hasCount(1);
+  }
+
+  @Test
+  void sendsNoPingWhileWebhookHasUnsavedUrl() {
+    Page page = review.openProjectPage("/settings" + createHook());
+
+    fillField(page, "Payload URL", review.project().cluster().replica().url() + "/api/other");
+
+    assertThat(findButton(page, "Send a ping")).isDisabled();
+    submitForm(page, "Save webhook");
+    assertThat(findButton(page, "Send a ping")).isEnabled();
+  }
+
+  private static Locator findStatusesField(Page page) {
+    return page.locator("[name=required_statuses]:visible");
+  }
+
+  /** Returns the new hook's path below the project. */
+  private String createHook() {
+    String url = review.project().cluster().replica().url() + "/api/absent";
+    return "/hooks/"
+        + review
+            .api()
+            .post(review.getApiPath("/hooks"), Map.of("config", Map.of("url", url)))
+            .path("id");
   }
 }

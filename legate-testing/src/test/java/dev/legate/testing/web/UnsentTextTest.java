@@ -1,5 +1,6 @@
 package dev.legate.testing.web;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
@@ -76,5 +77,33 @@ class UnsentTextTest extends ReviewBrowserBase {
         .doesNotContain("Done.");
     followLink(page, "Files");
     assertThat(findField(page, "Write a comment")).hasValue("Half a thought");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-form-drops-unsaved-input.md", message = "expected to have value")
+  void restoresChoicesWithTheirText() {
+    ProjectFixture project = review.project();
+    Page page =
+        chromium.openPage(project.cluster().replica(), project.reviewer(), review.getPath(""));
+    findField(page, "Merge method").selectOption("squash");
+    findField(page, "Delete the branch").check();
+    page.locator("#review-menu").click();
+    findField(page, "Approve").check();
+    fillField(page, "Summary", "Good.");
+
+    page.reload();
+
+    assertThat(findField(page, "Merge method")).hasValue("squash");
+    assertThat(findField(page, "Delete the branch")).isChecked();
+    page.locator("#review-menu").click();
+    assertThat(findField(page, "Approve")).isChecked();
+
+    project.git().commitFile("lines.txt", "other\n", "Replace the lines");
+    project.git().run("push", "origin", "HEAD:bangalore/change");
+    page.reload();
+
+    page.locator("#review-menu").click();
+    assertThat(findField(page, "Summary")).hasValue("Good.");
+    assertThat(findField(page, "No vote")).isChecked();
   }
 }
