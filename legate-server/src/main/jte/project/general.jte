@@ -9,7 +9,10 @@
   @template.ui.form(page = page, action = url, layout = "card card-body stack", requiredSite = page.primary(), content = @`
     @template.ui.originals(SettingsPages.toFormValues(page.access().project()))
     @template.project.fields(page.access().project())
-    <div><button class="button primary">Save</button></div>
+    <div class="row">
+      <button class="button primary">Save</button>
+      @template.ui.unsaved()
+    </div>
   `)
   @template.ui.form(page = page, action = url + (active ? "/archive" : "/unarchive"), layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">

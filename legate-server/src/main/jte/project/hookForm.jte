@@ -29,8 +29,9 @@
   <div class="row">
     <button class="button primary">${exists ? "Save webhook" : "Add webhook"}</button>
     <label class="choice"><input type="checkbox" name="active" checked="${hook.getActive()}">Active</label>
+    @template.ui.unsaved()
     @if(exists)
-      <button class="button push-right" formaction="${url}/ping">Send a ping</button>
+      <button class="button push-right" formaction="${url}/ping" data-requires-saved>Send a ping</button>
       <button class="button danger" formaction="${url}/delete" data-confirm="Delete this webhook?">Delete webhook</button>
     @endif
   </div>

@@ -26,9 +26,10 @@
         @template.ui.avatar(member.name())
         <div class="grow"><strong>${member.name()}</strong> @if(member.team())<span class="badge info">team</span>@endif</div>
         @template.ui.form(page = page, action = url, layout = "row", requiredSite = page.primary(), content = @`
-          <input type="hidden" name="name" value="${member.name()}">
-          <input type="hidden" name="kind" value="${member.team() ? "team" : "user"}">
+          <input type="hidden" data-key name="name" value="${member.name()}">
+          <input type="hidden" data-key name="kind" value="${member.team() ? "team" : "user"}">
           @template.ui.originals(SettingsPages.toFormValues(member.permission()))
+          @template.ui.unsaved()
           @template.project.permissionSelect("Permission of " + member.name(), member.permission())
           <button class="button">Save</button>
           <button class="button danger" name="remove" data-confirm="Remove ${member.name()}?">Remove</button>
@@ -45,6 +46,6 @@
       <select name="kind" aria-label="Kind of member"><option>user</option><option>team</option></select>
     @endif
     @template.project.permissionSelect("Permission of the new member", Permission.WRITE)
-    <button class="button primary" name="add">Add member</button>
+    <button class="button primary" data-keep-text name="add">Add member</button>
   `)
 `)

@@ -20,7 +20,7 @@
       <p class="muted">Only administrators and the users and teams in this rule's <code>restrictions</code> may merge. The API changes that list.</p>
     @endif
     @template.ui.originals(SettingsPages.toFormValues(rule))
-    <input type="hidden" name="pattern" value="${rule.getPattern()}">
+    <input type="hidden" data-key name="pattern" value="${rule.getPattern()}">
   @else
     <label class="field">Branch or tag pattern
       <input name="pattern" required placeholder="release/*">
@@ -43,6 +43,7 @@
   </div>
   <div class="row">
     <button class="button primary">${exists ? "Save rule" : "Add rule"}</button>
+    @template.ui.unsaved()
     @if(exists)
       <button class="button danger" formaction="${url}/delete" data-confirm="Stop protecting ${rule.getPattern()}?">Delete rule</button>
     @endif

@@ -21,7 +21,7 @@
       <h2>Review revision ${revision}</h2>
       <input type="hidden" name="revision" value="${revision}">
       @if(mayVote)
-        <div role="radiogroup" aria-label="Vote">
+        <div role="radiogroup" aria-label="Vote" data-scope="${revision}">
           <label class="choice"><input type="radio" name="verdict" value="no_verdict" checked="${savedVerdict == Verdict.NO_VERDICT}">No vote</label>
           <label class="choice"><input type="radio" name="verdict" value="approve" checked="${savedVerdict == Verdict.APPROVE}">Approve</label>
           <label class="choice"><input type="radio" name="verdict" value="request_changes" checked="${savedVerdict == Verdict.REQUEST_CHANGES}">Request changes</label>

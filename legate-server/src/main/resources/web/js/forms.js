@@ -10,12 +10,10 @@ import {
   requireType,
   sendRequest,
 } from "./dom.js";
-import { discardUnsentText, findUnsentWarning } from "./unsent.js";
+import { discardUnsentText, findSecretWarning, findUnsentWarning } from "./unsent.js";
 
-const EDIT_CONFLICT_STATUS = 412;
-
-/** @type {WeakSet<HTMLFormElement>} Forms whose user was shown the change that they replace. */
-const conflictingForms = new WeakSet();
+/** @type {WeakMap<HTMLFormElement, Map<string, string>>} The conflicts that the user was shown. */
+const shownConflicts = new WeakMap();
 
 /** @type {WeakMap<HTMLFormElement, {request: string, key: string}>} */
 const failedAttempts = new WeakMap();
@@ -69,14 +67,14 @@ async function submitForm(form, submitter) {
   const url = submitter?.getAttribute("formaction") ?? form.getAttribute("action") ?? "";
   const body = new URLSearchParams();
   new FormData(form, submitter).forEach((value, name) => body.append(name, String(value)));
-  if (conflictingForms.has(form)) {
-    body.set("overwrite", "true");
-  }
+  const conflicts = shownConflicts.get(form) ?? new Map();
+  shownConflicts.set(form, conflicts);
+  conflicts.forEach((fingerprint, name) => body.set(name, fingerprint));
   const headers = { "Idempotency-Key": getIdempotencyKey(form, `${url} ${body}`) };
   const response = await sendRequest(url, { method: "POST", body, headers }, (failure) => {
-    if (failure.status === EDIT_CONFLICT_STATUS) {
-      conflictingForms.add(form);
-    }
+    new URLSearchParams(failure.headers.get("Edit-Conflicts") ?? "").forEach((fingerprint, name) =>
+      conflicts.set(name, fingerprint),
+    );
     if (failure.headers.has("Idempotency-Key-Refused")) {
       failedAttempts.delete(form);
     }
@@ -113,7 +111,9 @@ delegateEvent("submit", "form[method=post]", async (element, event) => {
   event.preventDefault();
   const form = requireType(element, HTMLFormElement);
   const { submitter } = event;
-  const question = submitter && (submitter.dataset.confirm ?? findUnsentWarning(submitter));
+  const question =
+    submitter &&
+    (submitter.dataset.confirm ?? findUnsentWarning(submitter) ?? findSecretWarning(form));
   if (form.ariaBusy || (question && !confirm(question))) {
     return;
   }

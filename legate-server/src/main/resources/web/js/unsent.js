@@ -1,4 +1,4 @@
-// Keeps what was typed into a form with an editor, until the form is accepted or canceled.
+// Keeps what was typed or chosen in a form with an editor or settings, until the form is accepted or canceled.
 
 import { delegateEvent, findElements, observeElements, requireType } from "./dom.js";
 
@@ -49,26 +49,84 @@ export function toggleEditing(container) {
 }
 
 /**
+ * Returns the fields that a user edits, except secrets, which must not reach the storage.
  * @param {HTMLFormElement} form
- * @param {string} name
  */
-function findField(form, name) {
-  const field = form.elements.namedItem(name);
-  return field instanceof HTMLInputElement || field instanceof HTMLTextAreaElement ? field : null;
+function listFields(form) {
+  return [...form.elements]
+    .filter(
+      (field) =>
+        field instanceof HTMLInputElement ||
+        field instanceof HTMLTextAreaElement ||
+        field instanceof HTMLSelectElement,
+    )
+    .filter((field) => field.name && field.type !== "hidden" && field.type !== "password");
+}
+
+/** @typedef {ReturnType<typeof listFields>[number]} Field */
+
+/**
+ * @param {Field} field
+ * @returns {field is HTMLInputElement & {type: "checkbox" | "radio"}}
+ */
+function isChoice(field) {
+  return field.type === "checkbox" || field.type === "radio";
+}
+
+/** @param {Field} field */
+function isChanged(field) {
+  if (field instanceof HTMLSelectElement) {
+    const defaultIndex = [...field.options].findIndex((option) => option.defaultSelected);
+    return field.length > 0 && field.selectedIndex !== Math.max(0, defaultIndex);
+  }
+  return isChoice(field)
+    ? field.checked !== field.defaultChecked
+    : field.value !== field.defaultValue;
+}
+
+/**
+ * A choice is restored only inside the same `data-scope`, such as the revision of a vote.
+ * @param {Field} field
+ */
+function getFieldKey(field) {
+  const scope = field.closest("[data-scope]")?.getAttribute("data-scope") ?? "";
+  return isChoice(field) ? `${field.name} ${field.value} ${scope}` : field.name;
+}
+
+/**
+ * @param {HTMLFormElement} form
+ * @param {Field} field
+ */
+function findOriginal(form, field) {
+  const original = form.elements.namedItem(`original.${field.name}`);
+  return original instanceof HTMLInputElement ? original : null;
+}
+
+/** @param {HTMLFormElement} form */
+function hasTypedSecret(form) {
+  return findElements("[type=password]", form).some(
+    (field) => requireType(field, HTMLInputElement).value !== "",
+  );
+}
+
+/** @param {HTMLFormElement} form */
+function showUnsavedState(form) {
+  const unsaved = listFields(form).some(isChanged) || hasTypedSecret(form);
+  findElements("[data-unsaved]", form).forEach((notice) => (notice.hidden = !unsaved));
+  findElements("[data-requires-saved]", form).forEach((button) =>
+    button.toggleAttribute("disabled", unsaved),
+  );
 }
 
 /** @param {HTMLFormElement} form */
 function saveText(form) {
   const saved = new URLSearchParams();
-  for (const name of new FormData(form).keys()) {
-    const field = findField(form, name);
-    if (field && field.value !== field.defaultValue) {
-      saved.set(name, field.value);
-      // The text stays an edit of the version that its author saw, also after a reload.
-      const original = findField(form, `original.${name}`);
-      if (original) {
-        saved.set(original.name, original.value);
-      }
+  for (const field of listFields(form).filter(isChanged)) {
+    saved.set(getFieldKey(field), isChoice(field) ? String(field.checked) : field.value);
+    // The text stays an edit of the version that its author saw, also after a reload.
+    const original = findOriginal(form, field);
+    if (original) {
+      saved.set(original.name, original.value);
     }
   }
   if (saved.size > 0) {
@@ -76,27 +134,59 @@ function saveText(form) {
   } else {
     discardUnsentText(form);
   }
+  showUnsavedState(form);
 }
 
 /** @param {HTMLFormElement} form */
 function restoreText(form) {
-  new URLSearchParams(sessionStorage.getItem(getFormKey(form)) ?? "").forEach((value, name) => {
-    const field = findField(form, name);
-    if (field) {
-      field.value = value;
-      field.closest(".disclosure")?.setAttribute("open", "");
-      field.closest(".thread")?.setAttribute("open", "");
-      const editable = field.closest("[data-edit-part][hidden]")?.closest("[data-editable]");
-      if (editable) {
-        toggleEditing(editable);
-      }
+  const saved = new URLSearchParams(sessionStorage.getItem(getFormKey(form)) ?? "");
+  for (const field of listFields(form)) {
+    const value = saved.get(getFieldKey(field));
+    if (value === null) {
+      continue;
     }
-  });
+    if (isChoice(field)) {
+      field.checked = value === "true";
+    } else if (
+      !(field instanceof HTMLSelectElement) ||
+      [...field.options].some((option) => option.value === value)
+    ) {
+      field.value = value;
+    }
+    const original = findOriginal(form, field);
+    if (original && isChanged(field)) {
+      original.value = saved.get(original.name) ?? original.value;
+    }
+    field.closest(".disclosure")?.setAttribute("open", "");
+    field.closest(".thread")?.setAttribute("open", "");
+    const editable = field.closest("[data-edit-part][hidden]")?.closest("[data-editable]");
+    if (editable) {
+      toggleEditing(editable);
+    }
+  }
+  showUnsavedState(form);
 }
 
 observeElements(FORM_SELECTOR, (form) => restoreText(requireType(form, HTMLFormElement)));
 
 delegateEvent("input", FORM_SELECTOR, (form) => saveText(requireType(form, HTMLFormElement)));
+
+delegateEvent("click", "[data-unsaved] button", (button) => {
+  const form = requireType(button.closest("form"), HTMLFormElement);
+  form.reset();
+  discardUnsentText(form);
+  location.reload();
+});
+
+/**
+ * Returns the question to ask if submitting `form` would lose a secret in another form.
+ * @param {HTMLFormElement} form
+ */
+export function findSecretWarning(form) {
+  return [...document.forms].some((other) => other !== form && hasTypedSecret(other))
+    ? "The secret that you typed is not saved. Continue without it?"
+    : undefined;
+}
 
 /**
  * Returns the question to ask if publishing with `button` would omit typed comments.

@@ -304,7 +304,9 @@ public final class WebhookService {
 
   private void applySettings(Webhook.Builder hook, Settings settings) {
     Optional.ofNullable(settings.url()).map(String::strip).ifPresent(hook::setUrl);
-    Optional.ofNullable(settings.secret()).ifPresent(hook::setSecret);
+    if (settings.secret() != null && !settings.secret().equals(hook.getSecret())) {
+      hook.setSecret(settings.secret()).setSecretVersion(hook.getSecretVersion() + 1);
+    }
     Optional.ofNullable(settings.formEncoded()).ifPresent(hook::setFormEncoded);
     Optional.ofNullable(settings.active()).ifPresent(hook::setActive);
     if (settings.events() != null) {

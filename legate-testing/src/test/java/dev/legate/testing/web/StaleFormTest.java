@@ -1,7 +1,5 @@
 package dev.legate.testing.web;
 
-import dev.legate.testsupport.ExpectedFailure;
-import com.microsoft.playwright.Locator;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
@@ -10,6 +8,7 @@ import static dev.legate.testing.web.Chromium.submitForm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -121,7 +120,6 @@ class StaleFormTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-form-replaces-unseen-change.md", message = "ci/security")
   void warnsAboutEachChangeThatItWouldReplace() {
     Page first = review.openProjectPage("/settings/protection");
     Page second = review.openProjectPage("/settings/protection");
@@ -159,7 +157,6 @@ class StaleFormTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-form-drops-unsaved-input.md", message = "expected to have value")
   void keepsUnsavedRowWhenAnotherIsSaved() {
     String login = review.project().reviewer().login();
     Page page = review.openProjectPage("/settings/members");

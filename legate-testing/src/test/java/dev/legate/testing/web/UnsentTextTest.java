@@ -1,6 +1,5 @@
 package dev.legate.testing.web;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
@@ -80,7 +79,6 @@ class UnsentTextTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-form-drops-unsaved-input.md", message = "expected to have value")
   void restoresChoicesWithTheirText() {
     ProjectFixture project = review.project();
     Page page =

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /**
@@ -22,7 +23,10 @@ import java.util.stream.Collectors;
 public final class FormValues {
   private static final String ORIGINAL_PREFIX = "original.";
 
+  private static final String REPLACED_PREFIX = "replaced.";
+
   private final Map<String, List<String>> values = new LinkedHashMap<>();
+  private final Set<String> secretNames = new HashSet<>();
 
   @CanIgnoreReturnValue
   public FormValues add(String name, Object value) {
@@ -40,6 +44,13 @@ public final class FormValues {
     return this;
   }
 
+  /** Adds a field that the page shows empty. {@code version} changes with its stored value. */
+  @CanIgnoreReturnValue
+  public FormValues addSecret(String name, int version) {
+    secretNames.add(name);
+    return add(name, version);
+  }
+
   /** Returns the hidden fields that the form must have. */
   public Map<String, String> listOriginals() {
     Map<String, String> fields = new LinkedHashMap<>();
@@ -50,26 +61,34 @@ public final class FormValues {
   /**
    * Returns the submitted form, in which {@link Form#findChange} finds only what the user changed.
    *
-   * @throws HttpError with status 412 if someone else has changed one of the same fields, unless
-   *     the form has the field {@code overwrite}
+   * @throws HttpError with status 412 if someone else has changed one of the same fields. The
+   *     header {@code Edit-Conflicts} then has the form fields that allow replacing those values.
    */
   public Form readChanges(RequestContext request) {
     Form form = Form.fromBody(request);
     Set<String> unchangedNames = new HashSet<>();
     StringBuilder conflicts = new StringBuilder();
+    StringJoiner replacedFields = new StringJoiner("&");
     values.forEach((name, stored) -> {
+      boolean secret = secretNames.contains(name);
       String original = form.get(ORIGINAL_PREFIX + name);
       String submitted = computeFingerprint(form.getAll(name));
       String current = computeFingerprint(stored);
-      if (submitted.equals(original)) {
+      if (secret ? form.get(name).isEmpty() : submitted.equals(original)) {
         unchangedNames.add(name);
-      } else if (!original.isEmpty() && !current.equals(original) && !current.equals(submitted)) {
-        conflicts.append(
-            "The %s has changed since you loaded it. It is now:\n\n%s\n\n"
-                .formatted(name.replace('_', ' '), String.join(", ", stored)));
+      } else if (!original.isEmpty()
+          && !current.equals(original)
+          && (secret || !current.equals(submitted))
+          && !current.equals(form.get(REPLACED_PREFIX + name))) {
+        conflicts
+            .append("The %s has changed since you loaded it.".formatted(name.replace('_', ' ')))
+            .append(secret ? "" : " It is now:\n\n" + String.join(", ", stored))
+            .append("\n\n");
+        replacedFields.add(REPLACED_PREFIX + name + "=" + current);
       }
     });
-    if (!conflicts.isEmpty() && !form.has("overwrite")) {
+    if (!conflicts.isEmpty()) {
+      request.http().header("Edit-Conflicts", replacedFields.toString());
       throw new HttpError(412, "edit_conflict", conflicts + "Save again to replace it with yours.");
     }
     return form.markUnchanged(unchangedNames);

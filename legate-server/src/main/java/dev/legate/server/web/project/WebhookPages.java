@@ -121,6 +121,7 @@ public final class WebhookPages {
   public static FormValues toFormValues(Webhook hook) {
     return new FormValues()
         .add("url", hook.getUrl())
+        .addSecret("secret", hook.getSecretVersion())
         .add("form_encoded", hook.getFormEncoded())
         .addAll("event", hook.getEventsList())
         .addCheckbox("active", hook.getActive());
