@@ -62,7 +62,9 @@ public final class FileStore {
   /** Returns whether the complete file is durable here, and defers its cleanup as an orphan. */
   public boolean has(StoredFile file) throws IOException {
     Path path = getPath(file);
-    if (!Disk.touch(path) || Files.size(path) != file.getSize()) {
+    if (!Disk.touch(path)
+        || Files.size(path) != file.getSize()
+        || source.caches().getDamagedFiles().contains(path)) {
       return false;
     }
     // The thread that renamed the file may not have synced the directory yet.
@@ -164,6 +166,7 @@ public final class FileStore {
       Disk.touch(working);
       source.disk().publish(working, target);
       source.caches().invalidatePack(target);
+      setDamaged(file, false);
       Files.deleteIfExists(getPartialPath(file));
       return true;
     } finally {
@@ -181,9 +184,19 @@ public final class FileStore {
       }
       StoredFile file = describeLfsObject(hashed.hash().toString(), size);
       source.disk().publish(working, getPath(file));
+      setDamaged(file, false);
       return file;
     } finally {
       Files.deleteIfExists(working);
+    }
+  }
+
+  /** A damaged LFS object counts as absent, so that an upload or a transfer replaces it. */
+  void setDamaged(StoredFile file, boolean isDamaged) {
+    if (isDamaged && file.getKind() == StoredFile.Kind.LFS) {
+      source.caches().getDamagedFiles().add(getPath(file));
+    } else {
+      source.caches().getDamagedFiles().remove(getPath(file));
     }
   }
 

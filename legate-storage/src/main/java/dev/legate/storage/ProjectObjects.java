@@ -212,6 +212,13 @@ public final class ProjectObjects {
     return lines;
   }
 
+  /** Walks the refs, and copies the objects that they lack from another node, if that has them. */
+  public void copyMissingObjects() throws IOException {
+    try (var _ = shard.getResources().startTransfer()) {
+      shard.getMaintenance().getScrubber().copyMissingObjects(this, shard.getReplacementCount());
+    }
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ProjectObjects project

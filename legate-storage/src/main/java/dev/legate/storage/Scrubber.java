@@ -62,6 +62,7 @@ final class Scrubber {
             .scrubbedBytes()
             .increment(
                 (double) content.transferTo(pacer.throttle(OutputStream.nullOutputStream())));
+        project.files().setDamaged(file, false);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -69,6 +70,7 @@ final class Scrubber {
         if (listReferencedFiles(project).contains(file)) {
           logger.error("Damaged file: {}, sha256={}: {}", project, file.getSha256(), e.toString());
           resources.meters().corruptions().increment();
+          project.files().setDamaged(file, true);
           damaged.add(file);
         }
       }
@@ -135,8 +137,7 @@ final class Scrubber {
   }
 
   /** Tries once, because the objects may be missing on every node. */
-  private void copyMissingObjects(ProjectObjects project, long replacementCount)
-      throws IOException {
+  void copyMissingObjects(ProjectObjects project, long replacementCount) throws IOException {
     Collection<ObjectId> missingIds =
         RefCheck.checkRefs(project, Set.of()).missingIdsByRef().values();
     if (missingIds.isEmpty()) {

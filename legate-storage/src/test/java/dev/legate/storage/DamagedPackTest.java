@@ -109,6 +109,19 @@ class DamagedPackTest extends StoreFixture {
     assertThat(node.objects.describeMissingContent()).isEmpty();
   }
 
+  @Test
+  void copiesMissingObjectsBeforeItReturns() throws IOException {
+    pushEdits("intact", 1);
+    ObjectId tip = history.commitEdit();
+    peer.push(history, "topic", tip);
+    node.updateBranch("topic", tip.name(), ObjectPayload.getDefaultInstance());
+
+    node.objects.copyMissingObjects();
+
+    assertThat(node.objects.describeMissingContent()).isEmpty();
+    node.verifyClone(tip);
+  }
+
   private void pushPackAndDamageIndex() throws IOException {
     ObjectId tip = history.commitEdit();
     var blobs = new RawPack();

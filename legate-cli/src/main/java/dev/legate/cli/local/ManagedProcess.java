@@ -9,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +68,7 @@ public final class ManagedProcess {
         .filter(handle -> handle.info().arguments().map(List::of).equals(expectedArguments));
   }
 
-  String readLogTail() {
+  public String readLogTail() {
     try {
       List<String> lines = new String(Files.readAllBytes(getLogFile()), UTF_8).lines().toList();
       return lines.stream().skip(Math.max(0, lines.size() - LOG_TAIL_LINES)).collect(joining("\n"));
@@ -102,6 +104,7 @@ public final class ManagedProcess {
       Process process = builder.start();
       process.getOutputStream().close();
       LocalFiles.writeJson(getPidFile(), process.pid());
+      var _ = process.onExit().thenAccept(this::logExit);
       // The arguments are not visible until exec has finished.
       Polling.waitUntil(REAP_TIMEOUT, () -> isRunning() || !process.isAlive());
     } catch (IOException e) {
@@ -144,6 +147,18 @@ public final class ManagedProcess {
 
   public boolean isPaused() {
     return Files.exists(getPauseMarker()) && isRunning();
+  }
+
+  /** A process that a signal ends logs nothing itself. */
+  private void logExit(Process process) {
+    String line =
+        "time=%s pid=%d exit_status=%d%n"
+            .formatted(Instant.now(), process.pid(), process.exitValue());
+    try {
+      Files.writeString(getLogFile(), line, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private ProcessHandle requireHandle() {

@@ -103,6 +103,10 @@ public final class ProjectMover {
     try (Closer closer = Closer.create()) {
       Map<Long, ProjectExport> exports = new LinkedHashMap<>();
       for (long projectId : batch.getBatchList()) {
+        // This copy replaces those of the other nodes, which may have objects that it has lost.
+        if (source.locate().nodes().size() > 1) {
+          source.getCopy().store().objects(projectId).copyMissingObjects();
+        }
         exports.put(projectId, closer.register(source.getCopy().store().openExport(projectId)));
       }
       Stopwatch timer;

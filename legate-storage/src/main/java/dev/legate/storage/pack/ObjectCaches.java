@@ -7,6 +7,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class ObjectCaches {
   private final MappedIndexes mappedIndexes = new MappedIndexes();
   private final Cache<Path, IndexedPack> packs;
   private final Cache<Object, ObjectLoader.SmallObject> contents;
+
+  /** Files that the latest check found altered, although they may have the right size. */
+  private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
 
   public ObjectCaches(long capacityBytes) {
     packs =
@@ -37,6 +42,10 @@ public final class ObjectCaches {
 
   public MappedIndexes getMappedIndexes() {
     return mappedIndexes;
+  }
+
+  public Set<Path> getDamagedFiles() {
+    return damagedFiles;
   }
 
   /** Releases the indexes of a pack whose file was deleted or replaced. */

@@ -184,7 +184,10 @@ final class SiteOperator {
     if (!cluster.process(node).isRunning()) {
       recorder.addViolation(
           Violation.of(
-              Promise.RECOVERY, "A node exited on its own", cluster.process(node).getLogFile()));
+              Promise.RECOVERY,
+              "A node exited on its own",
+              cluster.process(node).getLogFile(),
+              cluster.process(node).readLogTail()));
       cluster.startNode(node);
     }
   }

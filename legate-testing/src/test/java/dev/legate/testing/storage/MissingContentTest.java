@@ -44,6 +44,22 @@ class MissingContentTest {
   }
 
   @Test
+  void uploadRepairsAnLfsObjectThatIsAlteredAtTheSameSize() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      StockGit git = createClone(cluster);
+      uploadObject(git);
+      cluster.awaitConvergence();
+      Path file = findObjectFile(cluster.replica().node(0)).orElseThrow();
+      Files.writeString(file, "x", StandardOpenOption.WRITE);
+      assertThat(cluster.primary().runCli(cluster.admin(), "site", "verify").exitCode()).isOne();
+
+      uploadObject(git);
+
+      assertThat(file).hasContent(CONTENT);
+    }
+  }
+
+  @Test
   void senderStartsARepairOfADamagedUndeliveredFile() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       StockGit git = createClone(cluster);
