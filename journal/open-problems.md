@@ -26,13 +26,11 @@ models. Each `bug-*.md` file here gives one bug's state.
   it names that other commit (`ReviewRescue`).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
-- Seen once: the runbook's LFS repair exits with 0 and repairs nothing if the file is altered at the same size on every node.
-  `LfsService.hasFile` compares only the size. It works after the files are deleted.
 - Seen once: an approval that format 4 queued after its voter's veto is listed last after the upgrade, but the veto still blocks.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
 - Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
   has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
-- A project move copies the leader's packs without walking the refs. `/readyz` passes while a data shard is unavailable.
+- `/readyz` passes while a data shard is unavailable.
 - An unknown SSH key can block an I/O thread. A REST write that gets no memory answers 504.
 
 ### Unfinished fixes
@@ -54,6 +52,7 @@ These commits are in the history, but their changes are not applied, because the
 
 ### Checks
 
+- [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
 - On `d62be848`, the history checker ran for 10 minutes with `payloadRetention=20s` and `recordRetention=40s`: 71,933 operations,
   245 faults of nodes, sites and the link, and no violation. Nothing confirmed that a prune ran, and the run was not repeated on format 4.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
