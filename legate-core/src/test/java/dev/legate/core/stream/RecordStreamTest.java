@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -195,5 +196,16 @@ class RecordStreamTest extends TwoSiteFixture {
 
     frankfurt.accept(Command.newBuilder().setPurgeProject(true));
     assertThat(frankfurt.view().tables().isEmpty()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-erased-project-after-restore.md", message = "still open")
+  void erasesACopyFromBeforeTheDeletion() {
+    bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
+
+    bangalore.accept(Command.newBuilder().setPurgeProject(true));
+
+    assertThat(bangalore.view().refs().list("")).isEmpty();
+    assertThat(new ShardView(bangalore.store).listPendingProjects()).isEmpty();
   }
 }

@@ -1,0 +1,104 @@
+package dev.legate.testing.federation;
+
+import dev.legate.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import org.junit.jupiter.api.BeforeAll;
+import dev.legate.cli.client.RestClient;
+import org.junit.jupiter.api.AfterAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.cluster.TestCluster;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** An installation of one site, which gets its first replica after a backup. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class AddedSiteTest {
+  @TempDir static Path backup;
+  private static TestCluster cluster;
+  private static TestSite austin;
+  private static TrackedBranch main;
+  private static TrackedBranch inDeletedProject;
+  private static long deletedId;
+
+  @BeforeAll
+  static void addSite() {
+    cluster = TestCluster.builder().sites("frankfurt").spareSites("austin").nodesPerSite(1).start();
+    austin = cluster.site("austin");
+    TestUser admin = cluster.admin();
+    RestClient api = cluster.primary().api(admin);
+    main = new TrackedBranch(admin, cluster.createProject(admin), "main");
+    main.push(cluster.primary());
+    main.fork("topic").push(cluster.primary(), "review.create");
+    // Keeps the review and the joining of the site apart in the new site's log.
+    main.tryPush(cluster.primary(), 4 << 20).requireAcknowledged();
+    inDeletedProject = new TrackedBranch(admin, cluster.createProject(admin), "main");
+    inDeletedProject.push(cluster.primary());
+    String deletedPath = inDeletedProject.project().apiPath("");
+    deletedId = api.get(deletedPath).path("id").asLong();
+    api.send("DELETE", deletedPath, null).requireSuccess();
+    waitUntil("the deletion", () -> api.send("GET", deletedPath, null).status() == 404);
+    cluster.primary().runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+
+    cluster.setBandwidth(8_000_000);
+    cluster.startNode(austin.node(0));
+    cluster.primary().runCli(admin, "site", "add", "austin").requireSuccess();
+    cluster.awaitReady(austin.node(0));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  @ExpectedFailure(journal = "bug-added-site-search.md", message = "reviews found")
+  void searchFindsReviewsFromBeforeTheSiteJoined() {
+    assertThat(austin.api(cluster.admin()).get("/api/v3/search/issues?q=is:pr").path("items"))
+        .as("reviews found")
+        .hasSize(1);
+  }
+
+  @Test
+  @Order(2)
+  @ExpectedFailure(journal = "bug-undeleted-project-sites.md", message = "refs of the restored project")
+  void projectThatWasDeletedMeanwhileIsCompleteAfterItsRestore() {
+    cluster.primary().api(cluster.admin()).post("/api/legate/v1/deleted-repos/" + deletedId + "/restore", null);
+    cluster.awaitConvergence();
+
+    assertThat(austin.smartHttp(cluster.admin(), inDeletedProject.project()).listRefs())
+        .as("refs of the restored project")
+        .containsKey(inDeletedProject.ref());
+    inDeletedProject.verifyContent(austin);
+  }
+
+  @Test
+  @Order(3)
+  @ExpectedFailure(journal = "bug-restore-before-site-add.md", message = "refs of the restored primary")
+  void primaryRecoversFromAReplicaThatItsBackupLacks() {
+    main.push(cluster.primary());
+    cluster.awaitConvergence();
+    TrackedBranch topic = main.fork("austin/topic");
+    topic.push(austin);
+    cluster.awaitConvergence();
+
+    cluster.restoreSite(cluster.primary(), backup);
+    cluster.startSite(cluster.primary());
+
+    assertThat(cluster.primary().smartHttp(cluster.admin(), main.project()).listRefs())
+        .as("refs of the restored primary")
+        .containsKey(topic.ref());
+    main.push(cluster.primary());
+    cluster.awaitConvergence();
+    topic.verifyContent(cluster.primary());
+    main.verifyContent(austin);
+    cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.legate.testing.federation;
+
+import dev.legate.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestProject;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.cluster.TestCluster;
+import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import org.junit.jupiter.api.AfterEach;
+
+/** Restores of backups that are older than {@code cluster.payloadRetention}. */
+class RestoreOfOldBackupTest {
+  private final TestCluster cluster =
+      TestCluster.builder().nodesPerSite(1).config("cluster.payloadRetention", "1s").config("cluster.recordRetention", "1s").start();
+  private final TestSite frankfurt = cluster.primary();
+  private final TestSite bangalore = cluster.replica();
+  private final TestUser admin = cluster.admin();
+  private final TestProject project = cluster.createProjectWithMain(admin);
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-joint-restore.md", message = "state without a count")
+  void sitesThatAreRestoredTogetherWaitForTheRestoreCount() {
+    cluster.awaitConvergence();
+    cluster.sites().forEach(this::createBackup);
+    cluster.sites().forEach(site -> cluster.restoreSite(site, directory.resolve(site.name())));
+    cluster.nodes().forEach(cluster::startNode);
+
+    for (TestSite site : cluster.sites()) {
+      waitUntil(
+          "the recovery's end or its request",
+          () -> site.node(0).isReady() || readStatus(site).contains("--restores-since-backup"));
+      assertThat(site.node(0).isReady()).as("state without a count").isFalse();
+    }
+    cluster.cutLink();
+    cluster.sites().parallelStream()
+        .forEach(site -> site.runCli(admin, "site", "recover", "--restores-since-backup=2").requireSuccess());
+    cluster.healLink();
+    cluster.nodes().forEach(cluster::awaitReady);
+    cluster.awaitConvergence();
+
+    assertThat(frankfurt.api(admin).get("/api/legate/v1/sites").findValuesAsText("incarnation"))
+        .containsExactly("3", "3");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-recovery-deadlock.md", message = "the recovery of the primary")
+  void primaryWithUndeliveredRecordsRecoversFromASnapshot() {
+    TrackedBranch small = new TrackedBranch(admin, project, "bangalore/small");
+    TrackedBranch large = new TrackedBranch(admin, project, "frankfurt/large");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    small.push(bangalore);
+    large.tryPush(frankfurt, 24 << 20).requireAcknowledged();
+    Path backup = createBackup(frankfurt);
+    cluster.setBandwidth(3_000_000);
+    cluster.healLink();
+    waitUntil(
+        "the trimming of the delivered push",
+        () -> bangalore.api(admin).get(project.legateApiPath("/outbox")).path("retainedRecords").asLong(-1) == 0);
+
+    cluster.restoreSite(frankfurt, backup);
+    cluster.setBandwidth(1_000_000_000);
+    cluster.startNode(frankfurt.node(0));
+
+    waitUntil("the recovery of the primary", frankfurt.node(0)::isReady);
+    cluster.awaitConvergence();
+    small.verifyContent(frankfurt);
+    large.verifyContent(bangalore);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-retired-site-stops-primary.md", message = "stopped streams")
+  void replicaThatARecoveringPrimaryRetiredIsRescued() {
+    Path backup = createBackup(frankfurt);
+    cluster.createUser("priya");
+    TrackedBranch lost = main.fork("frankfurt/lost");
+    int lostNumber = lost.push(frankfurt, "review.create").reviewNumbers().getFirst();
+    for (int index = 0; index < 4; index++) {
+      lost.push(frankfurt);
+    }
+    cluster.awaitConvergence();
+    cluster.cutLink();
+    lost.fork("bangalore/first").tryPush(bangalore, 2 << 20).requireAcknowledged();
+    bangalore.api(admin).post(project.apiPath("/issues/" + lostNumber + "/comments"), Map.of("body", "Text"));
+    lost.fork("bangalore/second").push(bangalore);
+    cluster.restoreSite(frankfurt, backup);
+    cluster.startNode(frankfurt.node(0));
+    waitUntil("the start", () -> readStatus(frankfurt).contains("recovering"));
+    frankfurt
+        .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore", "--restores-since-backup=0")
+        .requireSuccess();
+
+    cluster.healLink();
+
+    waitUntil(
+        "the rescue or a fault",
+        () ->
+            frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 2
+                || readStatus(frankfurt).contains("rolled back"));
+    assertThat(frankfurt.api(admin).get(STATUS_PATH).path("stoppedStreams")).as("stopped streams").isEmpty();
+    new TrackedBranch(admin, project, "later").push(frankfurt);
+  }
+
+  private String readStatus(TestSite site) {
+    return site.api(admin).get(STATUS_PATH).toString();
+  }
+
+  @CanIgnoreReturnValue
+  private Path createBackup(TestSite site) {
+    Path backup = directory.resolve(site.name());
+    site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+    return backup;
+  }
+}
