@@ -135,7 +135,7 @@ public final class ShardStateMachine {
           Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
-      case PURGE_PROJECT -> LogRetention.purge(buffer, site, command.getProjectId());
+      case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
       default -> {
         return writeRecord(tables, command);
       }

@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import dev.legate.federation.admin.StartupCheck;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -64,6 +65,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final SiteRecovery recovery;
+ private final StartupCheck startupCheck;
   private final SiteMembership membership;
 
   public FederationNode(
@@ -128,8 +130,9 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
-    verifier = new SiteVerifier(site, scheduler, links, digests, monitor, meters);
     recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, meters);
+ verifier = new SiteVerifier(site, scheduler, links, digests, monitor, recovery, meters);
+    startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =
         new SiteMembership(
             site, cluster, config, scheduler, links, recovery, initializer, delegator);
@@ -143,6 +146,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   /** Starts the background work, after the cluster has started. */
   public void start() {
     links.start();
+ startupCheck.start(scheduler);
     streams.start();
     handoffs.start();
     initializer.start();

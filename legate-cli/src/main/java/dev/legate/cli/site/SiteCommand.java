@@ -1,5 +1,6 @@
 package dev.legate.cli.site;
 
+import com.google.common.base.Stopwatch;
 import static dev.legate.cli.client.RestClient.encode;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,6 +37,7 @@ public final class SiteCommand {
   private static final String STATUS_PATH = "/api/legate/v1/status";
   private static final String SITES_PATH = "/api/legate/v1/sites";
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
   @Command(name = "status", description = "Show this site's links and what it has yet to deliver.")
   void showStatus(
@@ -75,6 +77,9 @@ public final class SiteCommand {
         new Column(
             "RATE", peer -> DrainProgress.formatBytes(peer.path("bytesPerSecond").asLong()) + "/s"),
         new Column("REMAINING", DrainProgress::formatRemaining));
+    if (status.hasNonNull("recoveryWaitReason")) {
+ options.getOut().println("The recovery is waiting: " + status.path("recoveryWaitReason").asText());
+ }
     for (JsonNode stream : status.path("stoppedStreams")) {
       options.getOut().println(describeStoppedStream(stream));
     }
@@ -214,13 +219,24 @@ public final class SiteCommand {
   @Command(
       name = "recover",
       description =
-          "Make this site writable after a rollback of all its disks, or after a restore without peers.")
+          "Make this site writable after a rollback of all its disks, or after a restore that no peer outlasted.")
   void recoverSite(@Mixin ClientOptions options, @Mixin RestoreCountOption restoreCount)
       throws InterruptedException {
     options.createClient().post("/api/legate/v1/recovery", restoreCount.toBody());
     options.getErr().println("The site is unavailable until it has the records of all its peers.");
+    Stopwatch disconnected = Stopwatch.createStarted();
+    JsonNode result =
+        pollUntil(options, STATUS_PATH, status -> {
+              if (status.path("peers").valueStream().allMatch(peer -> peer.path("connected").asBoolean())) {
+                disconnected.reset().start();
+              }
+              return !status.path("recovering").asBoolean() || disconnected.elapsed().compareTo(RECONNECTION_TIMEOUT) > 0;
+            });
     options.printResult(
-        awaitRecovery(options), "The site accepts writes again. Run `legate site verify` next.");
+        result,
+        result.path("recovering").asBoolean()
+            ? "The request is stored, and the recovery continues when the link returns. `legate site status` shows its progress."
+            : "The site accepts writes again. Run `legate site verify` next.");
   }
 
   @Command(

@@ -28,8 +28,8 @@ public final class Membership {
 
   /** Writes the project's first change, if this site is the primary and the project is new. */
   public static void createIfMissing(CommandContext context, JoinSites join) {
-    if (context.view().state().getSitesCount() > 0) {
-      return;
+    if (context.view().state().getSitesCount() > 0 || join.getExistingOnly()) {
+ return;
     }
     if (!join.getSites(0).equals(context.site())) {
       throw RefusedException.forOtherOwner("project creation", join.getSites(0));

@@ -1,5 +1,7 @@
 package dev.legate.core.site;
 
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.review.ReviewView;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -57,12 +59,18 @@ public final class Retirement {
         Refs.update(
             context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
         enqueueNotice(tables, context, record, change.getRef(), name);
-      } else if (change.hasReview()) {
+      } else if (change.hasReview() && !concernsLostReview(context.view(), change.getReview())) {
         ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject()) {
         context.emit(change);
       }
     }
+  }
+
+  /** A primary that retired the site during a recovery lacks the reviews since its backup. */
+  private static boolean concernsLostReview(ProjectView view, ReviewChange change) {
+    return (change.hasComment() || change.hasResolution())
+        && new ReviewView(view).findReview(change.getNumber()).isEmpty();
   }
 
   public static void dequeueNotice(MutableTables tables, RescueNotice notice) {

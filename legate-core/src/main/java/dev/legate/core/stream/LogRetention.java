@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.Command;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -79,10 +80,14 @@ public final class LogRetention {
   }
 
   /** Erases a bounded part of a deleted project. The caller repeats this until nothing is left. */
-  public static void purge(WriteBuffer buffer, String site, long projectId) {
-    MutableTables tables = new MutableTables(buffer, projectId);
-    if (new ProjectView(tables, site).exists()) {
-      requireDelivered(new ProjectView(tables, site));
+  public static void purge(WriteBuffer buffer, String site, Command command) {
+ long projectId = command.getProjectId();
+ MutableTables tables = new MutableTables(buffer, projectId);
+    if (new ProjectView(tables, site).state().getSitesCount() > 0) {
+      // A restored copy never learns of the closing, because its peers have erased those records.
+ if (command.getCatalogVersion() == 0) {
+requireDelivered(new ProjectView(tables, site));
+}
       setIndexed(tables, false);
       ReviewShardIndexes.setIndexed(tables, false);
       // From here on the project does not exist, however many of its keys remain.

@@ -145,6 +145,15 @@ public final class LogWriter {
     }
   }
 
+  /** Counts the records of an installed snapshot in the outbox of each peer that may lack them. */
+  void recountOutboxes() {
+    LogState.Builder state = log.state().toBuilder();
+    for (String peer : listPeers()) {
+      putOutbox(state, peer, countPending(log.getOutbox(peer).getAcknowledged(), state.getApplied()).build());
+    }
+    putState(state);
+  }
+
   public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
     if (state.getPosition() != prune.getExpectedLogPosition()
@@ -217,13 +226,16 @@ public final class LogWriter {
     OutboxState.Builder delivered = countPending(outbox.getAcknowledged(), applied);
     return outbox
         .setAcknowledged(VersionVectors.merge(outbox.getAcknowledged(), applied))
-        .setPendingRecords(outbox.getPendingRecords() - delivered.getPendingRecords())
+        .setPendingRecords(VersionVectors.countUncovered(outbox.getAcknowledged(), log.getApplied()))
         .setPendingBytes(outbox.getPendingBytes() - delivered.getPendingBytes());
   }
 
-  /** Totals the logged records that {@code through} covers and {@code acknowledged} does not. */
+  /**
+   * Totals the records that {@code through} covers and {@code acknowledged} does not. Those that were trimmed, or arrived in a snapshot, have no size.
+   */
   private OutboxState.Builder countPending(VersionVector acknowledged, VersionVector through) {
     OutboxState.Builder outbox = OutboxState.newBuilder().setAcknowledged(acknowledged);
+    outbox.setPendingRecords(VersionVectors.countUncovered(acknowledged, through));
     through
         .getHeadsMap()
         .forEach((origin, head) ->
@@ -233,8 +245,7 @@ public final class LogWriter {
                 Key.of(origin).add(head.getSequence()),
                 ScanOrder.ASCENDING,
                 entry -> {
-                  outbox
-                      .setPendingRecords(outbox.getPendingRecords() + 1)
+ outbox
                       .setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());
                   return true;
                 }));

@@ -140,6 +140,7 @@ public final class ProjectSnapshots {
             .setApplied(chunk.getApplied())
             .setLogicalTime(Math.max(log.getLogicalTime(), chunk.getLogicalTime()))
             .build());
+    new LogWriter(tables, site).recountOutboxes();
     String primary = new ProjectView(tables, site).state().getPrimary();
     new LogWriter(tables, site)
         .acknowledge(

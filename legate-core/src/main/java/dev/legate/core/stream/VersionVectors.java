@@ -49,6 +49,15 @@ public final class VersionVectors {
         .allMatch(dependency -> getSequence(vector, dependency.getKey()) >= dependency.getValue());
   }
 
+  /** Counts the records that {@code other} includes and {@code vector} does not. */
+  static long countUncovered(VersionVector vector, VersionVector other) {
+    long count = 0;
+    for (Map.Entry<String, StreamHead> entry : other.getHeadsMap().entrySet()) {
+      count += Math.max(0, entry.getValue().getSequence() - getSequence(vector, entry.getKey()));
+    }
+    return count;
+  }
+
   /** Returns the later head of each stream. */
   public static VersionVector merge(VersionVector vector, VersionVector other) {
     VersionVector merged = vector;

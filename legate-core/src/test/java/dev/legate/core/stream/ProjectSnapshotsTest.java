@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +14,6 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
   private static final int CHUNK_BYTES = 200;
 
   @Test
-  @ExpectedFailure(journal = "bug-recovery-deadlock.md", message = "projects to send")
   void restoredPeerIsOwedRecordsThatArrivedInASnapshot() {
     Command.Builder rewind = frankfurt.buildAcknowledgement();
     rewind.getAcknowledgeBuilder().setRewind(true);

@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -199,11 +198,10 @@ class RecordStreamTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-erased-project-after-restore.md", message = "still open")
   void erasesACopyFromBeforeTheDeletion() {
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
 
-    bangalore.accept(Command.newBuilder().setPurgeProject(true));
+    bangalore.accept(Command.newBuilder().setCatalogVersion(9).setPurgeProject(true));
 
     assertThat(bangalore.view().refs().list("")).isEmpty();
     assertThat(new ShardView(bangalore.store).listPendingProjects()).isEmpty();

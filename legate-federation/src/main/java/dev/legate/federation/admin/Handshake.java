@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.proto.OutboxState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -45,7 +46,12 @@ public final class Handshake {
   /** Returns the command that stops a divergent project, or requeues records that the peer lost. */
   public static Optional<Acknowledge> planCheck(
       ProjectView view, DigestRequest request, ProjectDigest peerDigest, boolean recovering) {
-    VersionVector acknowledged = view.log().getOutbox(request.getPeer()).getAcknowledged();
+    OutboxState outbox = view.log().getOutbox(request.getPeer());
+    // Before format 5, an outbox could be empty although the peer lacked records.
+    VersionVector acknowledged =
+        outbox.getPendingRecords() == 0
+            ? VersionVectors.merge(outbox.getAcknowledged(), view.log().getApplied())
+            : outbox.getAcknowledged();
     return Optional.of(
             Acknowledge.newBuilder()
                 .setPeer(request.getPeer())
@@ -66,7 +72,7 @@ public final class Handshake {
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
         .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0))
-        .setStreamFault(log.getStreamFault())
+        .setStreamFault(log.getStreamFault()).setRolledBack(log.getRolledBack())
         .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
         .setRefChecksum(
             request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())

@@ -67,6 +67,7 @@ public final class Recovery {
   private List<Long> projectIds = List.of();
   private Phase phase = Phase.FINISHED;
   private int incarnation;
+  private boolean confirmedByPeer;
 
   public Recovery(Environment environment) {
     this.environment = environment;
@@ -83,6 +84,7 @@ public final class Recovery {
     effects.clear();
     incompleteIdsByPeer.clear();
     incarnation = highestIncarnation;
+    confirmedByPeer = false;
     phase = adopted ? Phase.FENCING : Phase.QUERYING_PEERS;
   }
 
@@ -92,7 +94,7 @@ public final class Recovery {
       if (incompleteIdsByPeer.isEmpty()) {
         phase = advancePhase();
       } else {
-        effects.add(new RecoveryEffect.Pause());
+        effects.add(new RecoveryEffect.Pause(incompleteIdsByPeer.entries().stream().map(Map.Entry::copyOf).toList()));
         incompleteIdsByPeer.asMap().forEach((peer, ids) -> requestRecords(peer, List.copyOf(ids)));
         incompleteIdsByPeer.clear();
       }
@@ -106,11 +108,17 @@ public final class Recovery {
         for (String peer : environment.listRequiredPeers()) {
           effects.add(
               new RecoveryEffect.AnnounceIncarnation(
-                  peer, 0, highest -> incarnation = Math.max(incarnation, highest)));
+                  peer, 0, reply -> {
+ incarnation = Math.max(incarnation, reply.getHighest());
+ confirmedByPeer |= !reply.getIncomplete();
+}));
         }
         yield Phase.TAKING_INCARNATION;
       }
       case TAKING_INCARNATION -> {
+ if (!confirmedByPeer) {
+ effects.add(new RecoveryEffect.RequireRestoreCount());
+}
         effects.add(new RecoveryEffect.StoreIncarnation(++incarnation));
         yield Phase.FENCING;
       }

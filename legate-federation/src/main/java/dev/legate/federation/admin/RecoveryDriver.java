@@ -1,5 +1,12 @@
 package dev.legate.federation.admin;
 
+import com.google.protobuf.StringValue;
+import dev.legate.federation.proto.IncarnationReply;
+import dev.legate.core.Messages;
+import java.util.Map;
+import dev.legate.core.proto.LocalMutation;
+import java.util.function.Consumer;
+import dev.legate.core.catalog.CatalogNames;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -20,12 +27,14 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Recovery} on the calling thread, and answers that of a peer. */
 final class RecoveryDriver implements Recovery.Environment {
-  private static final SiteMethod<Int32Value, Int32Value> ANNOUNCE_INCARNATION =
-      new SiteMethod<>("AnnounceIncarnation", Int32Value.parser(), Int32Value.parser());
+  private static final SiteMethod<Int32Value, IncarnationReply> ANNOUNCE_INCARNATION =
+      new SiteMethod<>("AnnounceIncarnation", Int32Value.parser(), IncarnationReply.parser());
 
   private static final Logger logger = LoggerFactory.getLogger(RecoveryDriver.class);
   private static final Duration PAUSE_TIME = Duration.ofMillis(500);
   private static final String ABANDONED_PREFIX = "federation/abandoned/";
+  private static final String WAIT_REASON_KEY = "federation/recovery-wait-reason";
+  private static final int MAX_NAMED_PROJECT_COUNT = 10;
 
   private final LocalSite site;
   private final SiteLog log;
@@ -50,6 +59,27 @@ final class RecoveryDriver implements Recovery.Environment {
     for (var effect = recovery.poll(); effect.isPresent(); effect = recovery.poll()) {
       runEffect(effect.get(), marker);
     }
+  }
+
+  String getWaitReason() {
+    return Messages.readLocal(log.catalog(), WAIT_REASON_KEY, StringValue.parser()).getValue();
+  }
+
+  /** Stores what the recovery waits for, so that every node can report it. */
+  void storeWaitReason(String reason) {
+    if (!reason.equals(getWaitReason())) {
+      site.writeLocal(CATALOG_ID, LocalEntries.putMessage(WAIT_REASON_KEY, StringValue.of(reason)));
+    }
+  }
+
+  private String describeProjects(List<Map.Entry<String, Long>> incomplete) {
+    List<String> names =
+        incomplete.stream()
+            .limit(MAX_NAMED_PROJECT_COUNT)
+            .map(entry -> site.catalog().findProject(entry.getValue()).map(CatalogNames::formatFullName).orElse("(catalog)") + " from " + entry.getKey())
+            .toList();
+    return "%d streams have yet to deliver records, among them %s; `legate site status` at the sender reports any that is stalled"
+        .formatted(incomplete.size(), String.join(", ", names));
   }
 
   void abandonPeer(String peer) {
@@ -83,12 +113,12 @@ final class RecoveryDriver implements Recovery.Environment {
       case RecoveryEffect.AnnounceIncarnation(
               String peer,
               int incarnation,
-              IntConsumer completion) ->
+              Consumer<IncarnationReply> completion) ->
           completion.accept(
               transport
                   .openRoute(peer, CATALOG_ID)
-                  .send(ANNOUNCE_INCARNATION, Int32Value.of(incarnation))
-                  .getValue());
+                  .send(ANNOUNCE_INCARNATION, Int32Value.of(incarnation)));
+      case RecoveryEffect.RequireRestoreCount _ -> marker.requireRestoreCount(site.name());
       case RecoveryEffect.StoreIncarnation(int incarnation) -> {
         site.writeLocal(
             CATALOG_ID,
@@ -111,13 +141,16 @@ final class RecoveryDriver implements Recovery.Environment {
               projectIds.stream()
                   .map(id -> site.newCommand(id).mergeFrom(command).build())
                   .toList());
-      case RecoveryEffect.Pause _ -> Blocking.sleep(PAUSE_TIME);
+      case RecoveryEffect.Pause(List<Map.Entry<String, Long>> incomplete) -> {
+        storeWaitReason(describeProjects(incomplete));
+        Blocking.sleep(PAUSE_TIME);
+      }
       case RecoveryEffect.Finish(boolean writable) -> finishRecovery(writable);
     }
   }
 
   private void finishRecovery(boolean writable) {
-    site.writeLocal(CATALOG_ID, RestoreMarker.ADOPTED.planDeletion());
+    site.writeLocal(CATALOG_ID, RestoreMarker.ADOPTED.planDeletion(), LocalMutation.newBuilder().setKey(WAIT_REASON_KEY));
     if (writable) {
       logger.info("Site {} has recovered, and accepts writes again", site.name());
     } else {
@@ -132,12 +165,12 @@ final class RecoveryDriver implements Recovery.Environment {
     return log.catalog().local().find(ABANDONED_PREFIX + peer).isPresent();
   }
 
-  private Int32Value storePeerIncarnation(String peer, int incarnation) {
-    log.syncCatalog();
+  private IncarnationReply storePeerIncarnation(String peer, int incarnation) {
+    boolean incomplete = !log.syncCatalog().exists() || site.isRecovering();
     int known = site.getIncarnation(peer);
     if (incarnation > known) {
       site.writeLocal(CATALOG_ID, LocalSite.putIncarnation(peer, incarnation));
     }
-    return Int32Value.of(Math.max(known, incarnation));
+    return IncarnationReply.newBuilder().setHighest(Math.max(known, incarnation)).setIncomplete(incomplete).build();
   }
 }

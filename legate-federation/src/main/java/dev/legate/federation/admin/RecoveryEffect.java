@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.federation.proto.IncarnationReply;
+import java.util.Map;
 import dev.legate.core.proto.Command;
 import dev.legate.federation.proto.DigestRequest;
 import java.util.List;
@@ -11,8 +13,11 @@ import java.util.function.IntConsumer;
  */
 public sealed interface RecoveryEffect {
   /** The peer stores the incarnation if it is the highest of this site, and answers the highest. */
-  record AnnounceIncarnation(String peer, int incarnation, IntConsumer completion)
+  record AnnounceIncarnation(String peer, int incarnation, Consumer<IncarnationReply> completion)
       implements RecoveryEffect {}
+
+  /** Fails unless the operator has stated the restore count, which no peer can tell. */
+  record RequireRestoreCount() implements RecoveryEffect {}
 
   /** Commits this site's new incarnation, so that a repeated recovery takes no other. */
   record StoreIncarnation(int incarnation) implements RecoveryEffect {}
@@ -28,8 +33,8 @@ public sealed interface RecoveryEffect {
   /** Commits {@code command} in each project. A lasting refusal is no failure. */
   record Commit(List<Long> projectIds, Command command) implements RecoveryEffect {}
 
-  /** Leaves the streams time to deliver. */
-  record Pause() implements RecoveryEffect {}
+  /** Leaves the streams time to deliver the projects that are listed by peer. */
+  record Pause(List<Map.Entry<String, Long>> incompleteProjects) implements RecoveryEffect {}
 
   /** Ends the recovery. Without {@code writable}, the site has used up its incarnations. */
   record Finish(boolean writable) implements RecoveryEffect {}

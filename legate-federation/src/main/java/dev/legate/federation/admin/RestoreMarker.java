@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.LocalMutation;
@@ -44,6 +46,15 @@ record RestoreMarker(ByteString value) {
   boolean needsIncarnation() {
     return getPhase() == Phase.ANNOUNCED || getPhase() == Phase.COUNTED;
   }
+
+  void requireRestoreCount(String site) {
+ if (getPhase() == Phase.ANNOUNCED) {
+      throw new RefusedException(
+          Code.INVALID,
+          "no peer can tell %s which review numbers and IDs it has used; run `legate site recover` with --restores-since-backup (restoresSinceBackup), the number of earlier restores and recoveries since the backup was taken"
+              .formatted(site));
+}
+}
 
   /** Returns the operator's count, or 0. */
   int getRestoreCount() {

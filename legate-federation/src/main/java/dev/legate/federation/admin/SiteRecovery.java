@@ -1,5 +1,12 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.core.LocalEntries;
+import dev.legate.core.proto.LocalMutation;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import dev.legate.core.proto.StreamHead;
+import com.google.protobuf.ByteString;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.cluster.SiteCluster;
@@ -20,6 +27,7 @@ import java.util.Optional;
 public final class SiteRecovery {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final String ROLLBACK_PREFIX = "federation/rollback/";
 
   private final LocalSite site;
   private final SiteCluster cluster;
@@ -67,6 +75,11 @@ public final class SiteRecovery {
     }
   }
 
+  /** Returns what the recovery in progress waits for, or the empty string. */
+  public String getWaitReason() {
+ return site.isRecovering() ? driver.getWaitReason() : "";
+ }
+
   /** Lets a recovering primary finish without {@code peer}, which it then retires. */
   void abandonPeer(String peer, Optional<Integer> restoresSinceBackup) {
     announceRestore(restoresSinceBackup);
@@ -74,6 +87,29 @@ public final class SiteRecovery {
         readMarker(),
         driver.listRequiredPeers().stream().filter(other -> !other.equals(peer)).toList());
     driver.abandonPeer(peer);
+  }
+
+  /**
+   * Starts a recovery, because all projects may have lost writes that no peer has. A project with two histories stays stopped afterwards, and must not start another one.
+   */
+  void announceRollback(String peer, List<DigestPair> rolledBack) {
+    List<LocalMutation.Builder> evidence = new ArrayList<>();
+    for (DigestPair pair : rolledBack) {
+      String key = ROLLBACK_PREFIX + peer + "/" + pair.getProjectId();
+      StreamHead head = VersionVectors.getHead(pair.remote().getApplied(), site.name());
+      ByteString stored = cluster.catalog().local().find(key).orElse(ByteString.EMPTY);
+      if (!stored.equals(head.toByteString())) {
+        evidence.add(LocalEntries.putMessage(key, head).setExpectedValue(stored));
+      }
+    }
+    for (List<LocalMutation.Builder> page : Lists.partition(evidence, DigestExchange.PROJECTS_PER_PAGE)) {
+      List<LocalMutation.Builder> mutations = new ArrayList<>(page);
+      RestoreMarker marker = readMarker();
+      if (marker.getPhase() == RestoreMarker.Phase.NONE) {
+        mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
+      }
+      site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
+    }
   }
 
   private RestoreMarker readMarker() {
@@ -92,11 +128,8 @@ public final class SiteRecovery {
   }
 
   private void requireIncarnationSource(RestoreMarker marker, List<String> peers) {
-    if (peers.isEmpty() && marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
-      throw new RefusedException(
-          Code.INVALID,
-          "no peer can tell %s which review numbers and IDs it has used; pass --restores-since-backup (restoresSinceBackup), the number of earlier restores and recoveries since the backup was taken"
-              .formatted(site.name()));
+    if (peers.isEmpty()) {
+      marker.requireRestoreCount(site.name());
     }
   }
 
@@ -110,8 +143,12 @@ public final class SiteRecovery {
       return;
     }
     RestoreMarker marker = readMarker();
-    requireIncarnationSource(marker, driver.listRequiredPeers());
-    driver.runRecovery(marker);
+    try {
+ driver.runRecovery(marker);
+ } catch (RefusedException e) {
+ driver.storeWaitReason(e.getRefusal().getMessage());
+ throw e;
+ }
   }
 
   /** The lost writes may have used numbers and released leases, as those after a backup have. */

@@ -56,6 +56,7 @@ public final class SiteVerifier {
   private final Links links;
   private final DigestExchange digests;
   private final SiteMonitor monitor;
+ private final SiteRecovery recovery;
   private final Counter rollbackCounter;
   private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
   private final Set<Map.Entry<String, Long>> differentProjects = ConcurrentHashMap.newKeySet();
@@ -66,12 +67,14 @@ public final class SiteVerifier {
       Links links,
       DigestExchange digests,
       SiteMonitor monitor,
-      MeterRegistry meters) {
+ SiteRecovery recovery,
+ MeterRegistry meters) {
     this.site = site;
     this.scheduler = scheduler;
     this.links = links;
     this.digests = digests;
     this.monitor = monitor;
+ this.recovery = recovery;
     this.rollbackCounter = meters.counter("legate.verify.rollbacks");
     Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
   }
@@ -91,7 +94,19 @@ public final class SiteVerifier {
     }
     List<Long> projectIds =
         digests.streamProjectIds(afterId).limit(DigestExchange.PROJECTS_PER_PAGE).boxed().toList();
-    return projectIds.isEmpty() ? List.of() : verifyProjects(peer, projectIds, true);
+    return projectIds.isEmpty() ? List.of() : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
+  }
+
+  /** Compares all projects, and starts a recovery if this site has lost records of its own. */
+  void runHandshake(String peer) {
+    List<DigestPair> rolledBack = new ArrayList<>();
+    Iterators.partition(digests.streamProjectIds(-1).iterator(), DigestExchange.PROJECTS_PER_PAGE)
+        .forEachRemaining(projectIds -> {
+          List<DigestPair> pairs = digests.compare(peer, projectIds, false);
+          pairs.stream().filter(pair -> pair.local().getRolledBack()).forEach(rolledBack::add);
+          verifyProjects(peer, pairs, false);
+        });
+    recovery.announceRollback(peer, rolledBack);
   }
 
   private void runDueHandshakes() {
@@ -105,9 +120,7 @@ public final class SiteVerifier {
           && (last == null
               || !last.connectedSince().equals(state.since())
               || last.expiry().isExpired())) {
-        Iterators.partition(
-                digests.streamProjectIds(-1).iterator(), DigestExchange.PROJECTS_PER_PAGE)
-            .forEachRemaining(projectIds -> verifyProjects(link.peer(), projectIds, false));
+        runHandshake(link.peer());
         handshakesByPeer.put(
             link.peer(), new Handshake(state.since(), Deadline.after(HANDSHAKE_INTERVAL)));
       }
@@ -115,11 +128,11 @@ public final class SiteVerifier {
   }
 
   @CanIgnoreReturnValue
-  private List<Result> verifyProjects(String peer, List<Long> projectIds, boolean scanRefs) {
+  private List<Result> verifyProjects(String peer, List<DigestPair> pairs, boolean scanRefs) {
     List<Result> results = new ArrayList<>();
     List<Long> rolledBackIds = new ArrayList<>();
     Map<Long, String> stalls = scanRefs ? monitor.listStalls(peer) : Map.of();
-    for (DigestPair pair : digests.compare(peer, projectIds, scanRefs)) {
+    for (DigestPair pair : pairs) {
       long projectId = pair.getProjectId();
       DigestComparison comparison = compareDigests(pair);
       results.add(

@@ -1,5 +1,8 @@
 package dev.legate.federation.link;
 
+import dev.legate.core.SiteSettings;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import dev.legate.core.LocalEntries;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.NodeAddress;
@@ -46,6 +49,7 @@ public final class Links {
   private final CreditIssuer credits;
   private final MeterRegistry meters;
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
+  private final Map<String, SiteAddresses> addressesByUnknownReplica = new ConcurrentHashMap<>();
   private final Set<String> meteredPeers = ConcurrentHashMap.newKeySet();
 
   public Links(
@@ -138,10 +142,38 @@ public final class Links {
 
   /** Opens links to sites that joined, and closes those to sites that were retired. */
   public void followTopology() {
+ adoptUnknownReplicas();
     updateLinks(cluster.catalog());
     if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
       site.markRetired();
     }
+  }
+
+  /** Returns the key of the primary's setting that lets {@code replica} know its addresses. */
+  public static String formatAddressesSetting(String replica) {
+    return "site_addresses/%d/%s/nodes".formatted(CATALOG_ID, replica);
+  }
+
+  /** A primary's backup lacks the replicas that joined later, so it learns of them from them. */
+  private void adoptUnknownReplicas() {
+    addressesByUnknownReplica.forEach((replica, addresses) -> {
+      if (site.isRecovering() && isUnknownReplica(replica)) {
+        site.writeLocal(CATALOG_ID, LocalEntries.putMessage(ADDRESSES_PREFIX + replica, addresses));
+        site.addLaterPeer(replica);
+      }
+      addressesByUnknownReplica.remove(replica);
+    });
+  }
+
+  private boolean isUnknownReplica(String name) {
+    return site.topology().isPrimary() && site.topology().members().stream().noneMatch(member -> member.getName().equals(name));
+  }
+
+  private static SiteAddresses readAddressesSetting(ProjectView catalog, String replica) {
+    return new SiteSettings(catalog).listAtAllSites(formatAddressesSetting(replica)).stream()
+        .findFirst()
+        .map(value -> Messages.parse(SiteAddresses.parser(), value))
+        .orElse(SiteAddresses.getDefaultInstance());
   }
 
   private synchronized void updateLinks(ProjectView catalog) {
@@ -158,12 +190,16 @@ public final class Links {
         openLink(peer, getAddresses(catalog, peer));
       }
     }
+    if (catalog.exists() && !catalog.isPrimary()) {
+      list().forEach(link -> link.announceMembership(readAddressesSetting(catalog, site.name())));
+    }
   }
 
   private Map<String, String> getAddresses(ProjectView catalog, String peer) {
     SiteAddresses added =
         Messages.readLocal(catalog, ADDRESSES_PREFIX + peer, SiteAddresses.parser());
-    return config.addresses().getOrDefault(peer, added.getAddressesByNodeMap());
+    SiteAddresses stored = added.getAddressesByNodeCount() > 0 ? added : readAddressesSetting(catalog, peer);
+ return config.addresses().getOrDefault(peer, stored.getAddressesByNodeMap());
   }
 
   private void openLink(String peer, Map<String, String> addresses) {
@@ -208,7 +244,10 @@ public final class Links {
   }
 
   private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) {
-    NodeIdentity sender =
+ if (heartbeat.hasMembership() && isUnknownReplica(caller.site())) {
+ addressesByUnknownReplica.put(caller.site(), heartbeat.getMembership());
+}
+ NodeIdentity sender =
         heartbeat.getNode().isEmpty()
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());

@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import dev.legate.federation.proto.SiteAddresses;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
@@ -76,6 +77,7 @@ public final class PeerLink {
   /** Empty until a ready node of the peer has answered. */
   private volatile Set<String> memberNodes = Set.of();
 
+  private volatile Heartbeat heartbeatTemplate = Heartbeat.getDefaultInstance();
   private volatile boolean relayed;
   private volatile boolean closed;
 
@@ -156,6 +158,10 @@ public final class PeerLink {
   Map<String, String> addresses() {
     return addresses;
   }
+
+  void announceMembership(SiteAddresses ownAddresses) {
+ heartbeatTemplate = Heartbeat.newBuilder().setMembership(ownAddresses).build();
+}
 
   boolean isRelayed() {
     return relayed;
@@ -264,8 +270,7 @@ public final class PeerLink {
   }
 
   private Heartbeat createHeartbeat() {
-    return Heartbeat.newBuilder()
-        .setNode(cluster.nodeName())
+    return heartbeatTemplate.toBuilder().setNode(cluster.nodeName())
         .setSendingBulk(flowControl.isSendingBulk())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();

@@ -1,5 +1,9 @@
 package dev.legate.federation.site;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.ArrayList;
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -38,18 +42,22 @@ public final class LocalSite {
 
   private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
   private static final String RETIRED_KEY = "federation/retired";
+  private static final String LATER_PEER_PREFIX = "federation/later-peer/";
   private static final String INCARNATION_PREFIX = "federation/incarnation/";
 
   private final SiteCluster cluster;
 
   private final Clock clock;
 
+  private final Duration startupTimeout;
+  private final CountDownLatch startupCheck = new CountDownLatch(1);
   private volatile Topology topology;
 
   public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock) {
     this.cluster = cluster;
 
     this.clock = clock;
+ this.startupTimeout = config.progressTimeout();
 
     this.topology = Topology.ofConfiguredSites(cluster.site(), config.sites());
   }
@@ -70,12 +78,42 @@ public final class LocalSite {
 
   private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
-      List<SiteState> members = catalog.state().getSitesList();
+      List<SiteState> members = new ArrayList<>(catalog.state().getSitesList());
+      if (catalog.local().find(RESTORED_KEY).isPresent()) {
+        catalog.local().list(LATER_PEER_PREFIX).values().stream()
+            .map(value -> Messages.parse(SiteState.parser(), value))
+            .filter(peer -> catalog.findSite(peer.getName()).isEmpty())
+            .forEach(members::add);
+      }
       // A joining site replays the catalog from a time when it was not a member.
       if (members.stream().anyMatch(member -> member.getName().equals(name()))) {
         topology = new Topology(name(), members);
       }
       return topology;
+    }
+  }
+
+  /** Makes a recovering primary wait for a replica that joined after its backup. */
+  public void addLaterPeer(String peer) {
+    writeLocal(CATALOG_ID, LocalEntries.putMessage(LATER_PEER_PREFIX + peer, SiteState.newBuilder().setName(peer).build()));
+    loadTopology(cluster.syncCatalog());
+  }
+
+  /** Lets this node serve users, once its peers could tell it that its site lacks records. */
+  public void completeStartupCheck() {
+    startupCheck.countDown();
+  }
+
+  public boolean isStartupCheckComplete() {
+    return startupCheck.getCount() == 0;
+  }
+
+  private void awaitStartupCheck() {
+    // Reading the catalog first refuses promptly if the site has no majority.
+    if (!isStartupCheckComplete()
+        && cluster.catalog().exists()
+        && !Uninterruptibles.awaitUninterruptibly(startupCheck, startupTimeout)) {
+      throw new RefusedException(Code.UNAVAILABLE, name() + " has restarted, and is comparing its records with those of its peers");
     }
   }
 
@@ -122,6 +160,7 @@ public final class LocalSite {
 
   /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
   public void requireReadable() {
+ awaitStartupCheck();
     if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
       throw new RefusedException(
           Code.UNAVAILABLE,
@@ -131,6 +170,9 @@ public final class LocalSite {
   }
 
   public boolean isReadable() {
+ if (!isStartupCheckComplete()) {
+ return false;
+}
     ProjectView catalog = cluster.staleCatalog();
     return (!cluster.dataLossMarker().isPresent() && catalog.local().find(RESTORED_KEY).isEmpty())
         || loadTopology(catalog).listPeers().isEmpty();
@@ -138,6 +180,7 @@ public final class LocalSite {
 
   /** Refuses unless this site may append to its own streams. */
   public void requireWritable() {
+ awaitStartupCheck();
     if (isRecovering()) {
       requireReadable();
       throw new RefusedException(

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.stream.VersionVectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -76,7 +77,7 @@ public final class Receiver {
   public CompletableFuture<DeliveryResult> receiveDelivery(
       String sender, long projectId, Delivery delivery) {
     try {
-      return checkHistory(sender, projectId, delivery);
+      return environment.isRetired(sender) ? admitForRescue(sender, projectId, delivery) : checkHistory(sender, projectId, delivery);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -155,6 +156,14 @@ public final class Receiver {
                       ? CompletableFuture.completedFuture(result)
                       : admission.get());
         });
+  }
+
+  /**
+   * A retired site may hold records and catalog versions that a restored primary gave up with it. So only its own stream is awaited and answered.
+   */
+  private CompletableFuture<DeliveryResult> admitForRescue(String sender, long projectId, Delivery delivery) {
+    return admitArrival(new QueueKey(projectId, delivery.getBacklog()), Arrival.ofRescue(sender, delivery), delivery.getFilesInFlightList())
+        .thenApply(result -> result.toBuilder().setApplied(delivery.getSenderApplied().toBuilder().putHeads(sender, VersionVectors.getHead(result.getApplied(), sender))).build());
   }
 
   private CompletableFuture<DeliveryResult> admitArrival(

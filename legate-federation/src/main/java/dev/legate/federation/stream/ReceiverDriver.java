@@ -127,7 +127,12 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isPurged(long projectId) {
+  public boolean isRetired(String peer) {
+ return site.topology().listRetiredSites().contains(peer);
+}
+
+@Override
+public boolean isPurged(long projectId) {
     return site.isPurged(projectId);
   }
 

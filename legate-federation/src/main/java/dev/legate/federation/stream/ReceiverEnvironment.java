@@ -26,4 +26,6 @@ public interface ReceiverEnvironment {
   boolean isRecovering();
 
   boolean isPurged(long projectId);
+
+  boolean isRetired(String peer);
 }

@@ -51,13 +51,13 @@ final class StreamContext {
     nowMillis = timeMillis;
   }
 
-  /** Does nothing if the project is stopped, or is not this node's to send. */
+  /** Does nothing if the project is stopped or incomplete, or is not this node's to send. */
   void readOutbox(long projectId, Consumer<LogView> reader) {
     environment.readLog(
         projectId,
         log -> {
           LogState state = log.state();
-          if (state.getStreamFault().isEmpty() && state.containsOutboxes(settings.peer())) {
+          if (state.getStreamFault().isEmpty() && state.getNextSnapshotChunk() == 0 && state.containsOutboxes(settings.peer())) {
             reader.accept(log);
           }
         });

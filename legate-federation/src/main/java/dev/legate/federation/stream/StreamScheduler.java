@@ -211,13 +211,10 @@ public final class StreamScheduler implements RecordListener {
         });
   }
 
-  /**
-   * A recovering primary's projects may be incomplete. A recovering replica does send, because a
-   * primary that was restored at the same time must recover first.
-   */
+  /** A recovering site sends too, because it accepts only a snapshot that has all of its records. */
   private boolean maySend() {
     try {
-      return !site.topology().isPrimary() || !site.isRecovering();
+      return cluster.catalog().exists();
     } catch (RefusedException e) {
       // This node has no current catalog.
       return false;

@@ -34,7 +34,8 @@ public final class ProjectInitializer {
   private static final SiteMethod<Empty, Empty> INITIALIZE =
       new SiteMethod<>("InitializeProject", Empty.parser(), Empty.parser());
 
-  private static final String CURSOR_KEY = "federation/membership-cursor";
+  // The cursor of format 4, under another key, skipped deleted projects.
+  private static final String CURSOR_KEY = "federation/site-list-cursor";
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
@@ -118,7 +119,7 @@ public final class ProjectInitializer {
     }
     List<Command> commands =
         projects.stream()
-            .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
+            .filter(project -> !project.getPurged()).flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_KEY, next.build()));
@@ -148,16 +149,11 @@ public final class ProjectInitializer {
 
   private List<Command> createCommands(Project project, Topology topology, JoinSites sites) {
     List<Command> commands = new ArrayList<>();
-    if (project.getLifecycle() == Project.Lifecycle.DELETED) {
-      return commands;
-    }
     for (String retiredSite : topology.listRetiredSites()) {
       commands.add(site.newCommand(project.getId()).setRetireSite(retiredSite).build());
     }
-    // Joining would create the project again if it were purged meanwhile.
-    if (project.getLifecycle() != Project.Lifecycle.DELETING) {
-      commands.add(site.newCommand(project.getId()).setJoinSites(sites).build());
-    }
+    boolean erasable = project.getLifecycle() == Project.Lifecycle.DELETING || project.getLifecycle() == Project.Lifecycle.DELETED;
+    commands.add(site.newCommand(project.getId()).setJoinSites(sites.toBuilder().setExistingOnly(erasable)).build());
     return commands;
   }
 }

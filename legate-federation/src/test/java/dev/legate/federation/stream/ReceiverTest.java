@@ -163,7 +163,12 @@ class ReceiverTest implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isPurged(long projectId) {
+  public boolean isRetired(String peer) {
+ return false;
+}
+
+@Override
+public boolean isPurged(long projectId) {
     return false;
   }
 

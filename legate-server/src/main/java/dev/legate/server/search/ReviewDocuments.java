@@ -31,7 +31,7 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "3";
+  static final String SCHEMA_VERSION = "4";
 
   static final Analyzer ANALYZER = new TextAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";

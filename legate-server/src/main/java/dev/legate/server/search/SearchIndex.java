@@ -151,7 +151,8 @@ final class SearchIndex implements AutoCloseable {
     if (number == 0) {
       writer.deleteDocuments(ReviewDocuments.createProjectTerm(shardId, projectId));
     }
-    if (!view.project().exists()) {
+    // A new site applies the earlier reviews before the record that joins it to the project.
+    if (view.project().state().getSitesCount() == 0) {
       return;
     }
     for (int changedNumber : number == 0 ? view.listNumbers() : List.of(number)) {

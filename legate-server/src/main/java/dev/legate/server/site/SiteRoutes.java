@@ -68,6 +68,7 @@ final class SiteRoutes {
     json.putArray("peers").addAll(status.peers().stream().map(SiteRoutes::toJson).toList());
     // The names of private projects are not for every user.
     if (request.principal().isSiteAdmin()) {
+      json.put("recoveryWaitReason", Strings.emptyToNull(federation.recovery().getWaitReason()));
       ArrayNode stopped = json.putArray("stoppedStreams");
       for (SiteStatus.StoppedStream stream : status.stoppedStreams()) {
         stopped

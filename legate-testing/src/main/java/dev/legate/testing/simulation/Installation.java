@@ -280,10 +280,6 @@ final class Installation {
   /** Destroys every disk of {@code site}, and restores its backup. */
   void restoreBackup(SimulatedSite site) {
     site.restoreBackup();
-    // A peer that is restored too may have forgotten the site's incarnation.
-    if (listPeers(site).stream().anyMatch(SimulatedSite::isRecovering)) {
-      sites.forEach(SimulatedSite::declareRestoreCount);
-    }
     ledger.removeDestroyedRecords(sites);
     leaseLedger.removeDestroyedRows(sites);
   }

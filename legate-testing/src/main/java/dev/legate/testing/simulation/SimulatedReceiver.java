@@ -90,7 +90,12 @@ final class SimulatedReceiver implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isPurged(long projectId) {
+  public boolean isRetired(String peer) {
+ return installation.isRetired(installation.getSite(peer));
+}
+
+@Override
+public boolean isPurged(long projectId) {
     return false;
   }
 

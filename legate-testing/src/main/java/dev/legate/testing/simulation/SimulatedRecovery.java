@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.federation.proto.IncarnationReply;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.number.ReviewNumbers;
@@ -69,7 +70,7 @@ final class SimulatedRecovery implements Recovery.Environment {
             isDelivered,
             peer -> {
               peer.raiseIncarnation(site, announce.incarnation());
-              return Optional.of(peer.getIncarnation(site));
+              return Optional.of(IncarnationReply.newBuilder().setHighest(peer.getIncarnation(site)).setIncomplete(peer.isRecovering()).build());
             },
             announce.completion()::accept);
       }
@@ -90,6 +91,12 @@ final class SimulatedRecovery implements Recovery.Environment {
                               remote,
                               Optional.empty())));
             });
+      }
+      case RecoveryEffect.RequireRestoreCount _ -> {
+        // The operator answers only a site that asks, whose recovery then starts again.
+        started = site.getRecoveryState() == SimulatedSite.RecoveryState.COUNTED;
+        site.declareRestoreCount();
+        return started;
       }
       case RecoveryEffect.StoreIncarnation(int incarnation) -> {
         site.raiseIncarnation(site, incarnation);
@@ -157,7 +164,7 @@ final class SimulatedRecovery implements Recovery.Environment {
     if (peer.isRecovering()
         && Handshake.awaitsFence(
             request,
-            peer.getRecoveryState() == SimulatedSite.RecoveryState.RESTORED,
+            peer.getRecoveryState() != SimulatedSite.RecoveryState.ADOPTED,
             peer.getIncarnation(peer))) {
       return Optional.empty();
     }

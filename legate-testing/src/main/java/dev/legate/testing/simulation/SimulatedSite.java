@@ -25,6 +25,8 @@ final class SimulatedSite {
   enum RecoveryState {
     NONE,
     RESTORED,
+    /** The operator has stated the restore count. */
+    COUNTED,
     /** The new incarnation is stored. */
     ADOPTED
   }
@@ -179,6 +181,7 @@ final class SimulatedSite {
   void declareRestoreCount() {
     if (recoveryState == RecoveryState.RESTORED) {
       raiseIncarnation(this, highestUsedIncarnation);
+ recoveryState = RecoveryState.COUNTED;
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.io.TempDir;
 import java.nio.file.Path;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -15,6 +14,7 @@ import dev.legate.testing.cluster.TestCluster;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import java.io.IOException;
 import org.junit.jupiter.api.TestMethodOrder;
 
 /** An installation of one site, which gets its first replica after a backup. */
@@ -59,7 +59,6 @@ class AddedSiteTest {
 
   @Test
   @Order(1)
-  @ExpectedFailure(journal = "bug-added-site-search.md", message = "reviews found")
   void searchFindsReviewsFromBeforeTheSiteJoined() {
     assertThat(austin.api(cluster.admin()).get("/api/v3/search/issues?q=is:pr").path("items"))
         .as("reviews found")
@@ -68,8 +67,7 @@ class AddedSiteTest {
 
   @Test
   @Order(2)
-  @ExpectedFailure(journal = "bug-undeleted-project-sites.md", message = "refs of the restored project")
-  void projectThatWasDeletedMeanwhileIsCompleteAfterItsRestore() {
+  void projectThatWasDeletedMeanwhileIsCompleteAfterItsRestore() throws IOException {
     cluster.primary().api(cluster.admin()).post("/api/legate/v1/deleted-repos/" + deletedId + "/restore", null);
     cluster.awaitConvergence();
 
@@ -81,8 +79,7 @@ class AddedSiteTest {
 
   @Test
   @Order(3)
-  @ExpectedFailure(journal = "bug-restore-before-site-add.md", message = "refs of the restored primary")
-  void primaryRecoversFromAReplicaThatItsBackupLacks() {
+  void primaryRecoversFromAReplicaThatItsBackupLacks() throws IOException {
     main.push(cluster.primary());
     cluster.awaitConvergence();
     TrackedBranch topic = main.fork("austin/topic");

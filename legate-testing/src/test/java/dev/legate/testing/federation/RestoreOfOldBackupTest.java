@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.io.TempDir;
 import java.util.Map;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import dev.legate.testing.cluster.TestCluster;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 
 /** Restores of backups that are older than {@code cluster.payloadRetention}. */
 class RestoreOfOldBackupTest {
@@ -23,9 +23,16 @@ class RestoreOfOldBackupTest {
   private final TestSite frankfurt = cluster.primary();
   private final TestSite bangalore = cluster.replica();
   private final TestUser admin = cluster.admin();
-  private final TestProject project = cluster.createProjectWithMain(admin);
+  private final TestProject project = cluster.createProject(admin);
+  private final TrackedBranch main = new TrackedBranch(admin, project, "main");
 
   @TempDir Path directory;
+
+  @BeforeEach
+  void pushMain() {
+    main.push(frankfurt);
+    cluster.awaitConvergence();
+  }
 
   @AfterEach
   void stopCluster() {
@@ -33,9 +40,7 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-joint-restore.md", message = "state without a count")
   void sitesThatAreRestoredTogetherWaitForTheRestoreCount() {
-    cluster.awaitConvergence();
     cluster.sites().forEach(this::createBackup);
     cluster.sites().forEach(site -> cluster.restoreSite(site, directory.resolve(site.name())));
     cluster.nodes().forEach(cluster::startNode);
@@ -58,7 +63,6 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-recovery-deadlock.md", message = "the recovery of the primary")
   void primaryWithUndeliveredRecordsRecoversFromASnapshot() {
     TrackedBranch small = new TrackedBranch(admin, project, "bangalore/small");
     TrackedBranch large = new TrackedBranch(admin, project, "frankfurt/large");
@@ -84,7 +88,6 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-retired-site-stops-primary.md", message = "stopped streams")
   void replicaThatARecoveringPrimaryRetiredIsRescued() {
     Path backup = createBackup(frankfurt);
     cluster.createUser("priya");

@@ -42,6 +42,12 @@ class SimulationTest {
         .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
   }
 
+  /** Sites are restored together, to before an earlier restore. */
+  @Test
+  void reusesNoNumberAfterOverlappingRestores() {
+    LongStream.of(3632, 8084, 8784, 10_179).forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
+  }
+
   @Test
   void repeatsWholeTraceForSameSeed() {
     LongStream.range(0, 16)
