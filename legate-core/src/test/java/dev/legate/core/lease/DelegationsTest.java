@@ -1,5 +1,6 @@
 package dev.legate.core.lease;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ProjectView;
@@ -85,6 +86,17 @@ class DelegationsTest extends TwoSiteFixture {
     claimAtBangalore("refs/heads/gh-*");
 
     bangalore.expectRefusal(frankfurt.buildDeliveries(bangalore).getFirst(), Code.STREAM_FAULT);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-pinned-scope-has-no-writer.md", message = "claims that the pinned site needs")
+  void pinnedSiteCreatesADelegatedNameWithoutTheDelegate() {
+    frankfurt.accept(Command.newBuilder().setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(listUnclaimedScopes("refs/heads/PAY-*", frankfurt.buildPush("PAY-9", 2)))
+        .as("claims that the pinned site needs")
+        .isEmpty();
   }
 
   private static Command.Builder buildQueueRule() {

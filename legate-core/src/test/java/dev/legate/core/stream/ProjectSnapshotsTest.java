@@ -1,5 +1,8 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +28,39 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
     assertThat(new ShardView(bangalore.store).listPendingProjects("frankfurt"))
         .as("projects to send")
         .containsExactly(TestSite.PROJECT_ID);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-snapshot-drops-history.md", message = "logged records")
+  void bringsEachRetainedRecordOnceEvenIfItStartsAgain() {
+    frankfurt.accept(frankfurt.buildPush("topic", 2));
+    CommandResult result = frankfurt.accept(frankfurt.buildPush("topic", 3).setRequestId("second"));
+    List<ProjectSnapshotChunk> chunks = listChunks();
+
+    for (int count = 1; count <= chunks.size(); count++) {
+      chunks.subList(0, count).forEach(this::installChunk);
+    }
+
+    assertThat(listRecords(bangalore)).as("logged records").isEqualTo(listRecords(frankfurt));
+    assertThat(bangalore.view().log().findResult("second")).contains(result);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-snapshot-restarts.md", message = "installed chunks")
+  void keepsItsProgressWhenAnotherSenderTakesOver() {
+    frankfurt.accept(frankfurt.buildPush("topic", 2));
+    List<ProjectSnapshotChunk> chunks = listChunks();
+    chunks.subList(0, 2).forEach(this::installChunk);
+
+    installChunk(chunks.getFirst().toBuilder().setTransferId(2).build());
+
+    assertThat(bangalore.view().log().state().getNextSnapshotChunk()).as("installed chunks").isEqualTo(2);
+  }
+
+  private static List<ProjectRecord> listRecords(TestSite site) {
+    List<ProjectRecord> records = new ArrayList<>();
+    site.view().log().scan(1, logged -> records.add(logged.record()));
+    return records;
   }
 
   private List<ProjectSnapshotChunk> listChunks() {

@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -205,5 +206,41 @@ class RecordStreamTest extends TwoSiteFixture {
 
     assertThat(bangalore.view().refs().list("")).isEmpty();
     assertThat(new ShardView(bangalore.store).listPendingProjects()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-early-record-after-restore.md", message = "final after the restore")
+  void recordThatOnlyOvertookItsStreamIsFinalAfterARestore() {
+    MemoryStore backup = bangalore.store.copy();
+    bangalore.accept(bangalore.buildPush("bangalore/backlog", 2));
+    long sequence = bangalore.accept(bangalore.buildPush("bangalore/urgent", 3)).getSequence();
+    Command.Builder early = Command.newBuilder();
+    early.getForwardingBuilder().setSite("bangalore");
+    early.getApplyEarlyBuilder().addEncodedRecords(bangalore.buildDeliveries(frankfurt).getLast().getApplyRecord().getEncodedRecord());
+    frankfurt.accept(early);
+
+    bangalore.store = backup;
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(bangalore.view().isFinal("bangalore", sequence)).as("final after the restore").isTrue();
+    bangalore.accept(bangalore.buildPush("bangalore/later", 4));
+    assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence()).isEqualTo(sequence);
+    assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "was rolled back")
+  void projectWithTwoHistoriesCanBeResumed() {
+    MemoryStore oldDisk = bangalore.store.copy();
+    bangalore.accept(bangalore.buildPush("bangalore/first", 2));
+    bangalore.deliverTo(frankfurt);
+    bangalore.store = oldDisk;
+    bangalore.accept(bangalore.buildPush("bangalore/second", 3));
+    bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
+
+    bangalore.accept(Command.newBuilder().setClearStreamFault(true));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.view().refs().list("refs/rescue/")).hasSize(1);
   }
 }

@@ -1,0 +1,78 @@
+package dev.legate.testing.federation;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestUser;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.Map;
+import dev.legate.testing.cluster.TestProject;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+
+class ProjectSettingsAcrossSitesTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestUser user = cluster.createUser("asha");
+  private final RestClient api = cluster.primary().api(user);
+
+  @Test
+  @ExpectedFailure(journal = "bug-default-branch-behind-backlog.md", message = "default branch")
+  void branchThatOvertakesMainDoesNotBecomeTheDefault() {
+    TestProject project = cluster.createProject(user);
+    cluster.setBandwidth(4_000_000);
+    new TrackedBranch(user, project, "main").tryPush(cluster.primary(), 6 << 20).requireAcknowledged();
+
+    new TrackedBranch(user, project, "fix").push(cluster.replica());
+
+    cluster.awaitConvergence();
+    assertThat(api.get(project.apiPath("")).path("default_branch").asText()).as("default branch").isEqualTo("main");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-archived-project-accepts-pushes.md", message = "push to the archived project")
+  void lateReopeningLeavesAnArchivedProjectClosed() {
+    TestProject project = cluster.createProjectWithMain(user);
+    String path = project.apiPath("");
+    api.send("PATCH", path, Map.of("archived", true)).requireSuccess();
+    cluster.awaitConvergence();
+    cluster.setRoundTripTime(Duration.ofMillis(600));
+
+    CompletableFuture<?> unarchiving =
+        CompletableFuture.supplyAsync(() -> cluster.replica().api(user).send("PATCH", path, Map.of("archived", false)));
+    waitUntil("the unarchiving", () -> !api.get(path).path("archived").asBoolean());
+    api.send("PATCH", path, Map.of("archived", true)).requireSuccess();
+    unarchiving.join();
+
+    assertThat(new TrackedBranch(user, project, "late").tryPush(cluster.primary(), 1).rejections().toString())
+        .as("push to the archived project")
+        .contains("archived");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lease-default-skips-projects.md", message = "owner in the transferred project")
+  void leaseDefaultReachesATransferredProject() {
+    RestClient admin = cluster.primary().api(cluster.admin());
+    TestProject project = cluster.createProjectWithMain(user);
+    String organization = user.login() + "-org";
+    admin.post("/api/v3/admin/organizations", Map.of("login", organization, "admin", user.login()));
+    admin.put("/api/legate/v1/orgs/" + organization + "/lease-defaults", Map.of("scope", "refs/heads/team", "site", "bangalore"));
+    createProjectAndAwaitDefault(organization, "first");
+
+    String name = api.post(project.apiPath("/transfer"), Map.of("new_owner", organization)).path("full_name").asText();
+    createProjectAndAwaitDefault(organization, "second");
+
+    assertThat(getTeamOwner(name)).as("owner in the transferred project").isEqualTo("bangalore");
+  }
+
+  private void createProjectAndAwaitDefault(String organization, String name) {
+    api.post("/api/v3/orgs/" + organization + "/repos", Map.of("name", name));
+    waitUntil("the default", () -> getTeamOwner(organization + "/" + name).equals("bangalore"));
+  }
+
+  private String getTeamOwner(String fullName) {
+    return api.get("/api/legate/v1/repos/" + fullName + "/leases/explain?scope=team").path("site").asText();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.legate.testing.federation;
+
+import org.junit.jupiter.api.io.TempDir;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.cluster.TestSite;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.legate.testsupport.ExpectedFailure;
+
+class RestoreWithoutPeersTest {
+  @Test
+  @ExpectedFailure(journal = "bug-recover-admin-after-restore.md", message = "read-only until")
+  void administratorWithoutATokenCanEndTheRecovery(@TempDir Path backup) {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.restoreSite(site, backup);
+      cluster.startSite(site);
+      Path config = cluster.local().getDirectory().configFile(site.node(0).name());
+
+      var result = site.runCli(admin, "node", "recover-admin", "--config=" + config, admin.login());
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+    }
+  }
+}
